@@ -14,6 +14,10 @@ pub const SLOW_WRITE: Duration = Duration::from_millis(50);
 /// A voter proves its disk with an empty write this often.
 pub(crate) const PROVE_DISK_EVERY: Duration = Duration::from_secs(3);
 
+/// A voter that stays down for longer cannot prove that its log is current. So a snapshot of a machine's memory does no harm
+/// if the voter had been stopped for this long, or if the clock is set before it starts.
+pub(crate) const RECEIPT_LIFETIME: Duration = Duration::from_secs(60);
+
 /// Once any write has taken this long, the voter answers nothing until it ends.
 pub(crate) const HUNG_WRITE: Duration = Duration::from_secs(3);
 

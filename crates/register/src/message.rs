@@ -76,6 +76,9 @@ pub struct Reply {
     pub chain: Chain,
     /// Who replies.
     pub from: Seat,
+    /// The earlier lives of which it has proven that it has forgotten nothing (V9).
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forebears: Vec<Incarnation>,
     /// Its machine's wall clock (Rule 5).
     pub clock: MachineTime,
     /// What its latest record of the cluster says of versions (Rule U2).

@@ -2,7 +2,11 @@
 //!
 //! Any two quorums share a voter that has not restarted since the record was made, or else more than f voters. At most f have
 //! forgotten anything, so one of those that they share remembers.
+//!
+//! An heir counts like the life that the record names. If both quorums are mere majorities, a voter that they share is then of one
+//! line of lives in both, and the later has all that the earlier had. Every other life still needs the larger quorum.
 
+use types::Incarnation;
 use types::planted::Bug;
 
 use crate::{Record, Seat};
@@ -18,13 +22,21 @@ pub(crate) fn most_tolerance(voters: usize) -> u8 {
     u8::try_from(voters.saturating_sub(1) / 2).unwrap_or(u8::MAX)
 }
 
-/// Rules V1 and V3. `votes` has at most one life of each voter.
-pub(crate) fn is_quorum<'a>(record: &Record, votes: impl Iterator<Item = &'a Seat>) -> bool {
+/// Who has voted.
+#[derive(Clone, Debug, Hash)]
+pub(crate) struct Vote {
+    pub seat: Seat,
+    /// The lives whose heir it is.
+    pub forebears: Vec<Incarnation>,
+}
+
+/// Rules V1, V3 and V9. `votes` has at most one life of each voter.
+pub(crate) fn is_quorum<'a>(record: &Record, votes: impl Iterator<Item = &'a Vote>) -> bool {
     let (mut named, mut restarted, mut blank) = (0, 0, 0);
-    for vote in votes {
+    for Vote { seat: vote, forebears } in votes {
         match record.seat(vote.peer.id).map(|seat| seat.life) {
             None => {}
-            Some(life) if life == vote.life => named += 1,
+            Some(life) if life == vote.life || forebears.contains(&life.incarnation) => named += 1,
             Some(life) if life.disk == vote.life.disk => restarted += 1,
             Some(_) => blank += 1,
         }

@@ -15,6 +15,9 @@ use crate::{Answer, Ask, Ballot, Chain, Contacts, Misses, Record, Reply, Request
 /// One for each number that a voter can have.
 const MOST_SURVEYORS: usize = 256;
 
+/// Bounds the line of a voter that crashes again and again.
+const RECENT_FOREBEARS: usize = 32;
+
 /// All that a voter keeps of one chain.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ChainState {
@@ -39,10 +42,20 @@ impl ChainState {
     }
 }
 
+/// Of a `line` of lives, each the heir of the one before, those that the next heir still needs: any that a record in its `stored`
+/// states names, and the last few, which a record that is on its way may name.
+pub fn forebears<'a>(line: &[Incarnation], stored: impl Iterator<Item = &'a ChainState>) -> Vec<Incarnation> {
+    let records = stored.flat_map(|it| it.record.iter().chain(it.accepted.iter().map(|(_, next)| next)));
+    let named: BTreeSet<_> = records.flat_map(|it| &it.seats).map(|it| it.life.incarnation).collect();
+    let (early, recent) = line.split_at(line.len().saturating_sub(RECENT_FOREBEARS));
+    early.iter().filter(|it| named.contains(it)).chain(recent).copied().collect()
+}
+
 /// One life of a voter.
 #[derive(Clone, Debug, Hash)]
 pub struct Voter {
     seat: Seat,
+    forebears: Vec<Incarnation>,
     chains: BTreeMap<Chain, ChainState>,
     changed: BTreeSet<Chain>,
     versions: Option<VersionState>,
@@ -60,6 +73,7 @@ impl Voter {
         let versions = chains.get(&Chain::Cluster).and_then(|it| it.record.as_ref()?.versions());
         Self {
             seat,
+            forebears: Vec::new(),
             chains,
             changed: BTreeSet::new(),
             versions,
@@ -67,6 +81,16 @@ impl Voter {
             surveys: BTreeMap::new(),
             directory: None,
         }
+    }
+
+    /// Rule V9: the same voter, if what it has read is all that these lives had when they last replied, and they have no other heir.
+    pub fn heir_of(self, forebears: &[Incarnation]) -> Self {
+        Self { forebears: forebears.into(), ..self }
+    }
+
+    /// The [`forebears`] that its own heir would have.
+    pub fn line(&self) -> Vec<Incarnation> {
+        forebears(&[&self.forebears[..], &[self.seat.life.incarnation]].concat(), self.states())
     }
 
     /// What its latest record of the cluster says of versions.
@@ -114,10 +138,12 @@ impl Voter {
     /// Any other reply may leave only once every change up to now is durable, those of earlier requests too.
     pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
         let answer = self.answer(request);
+        let is_named = self.record(request.chain).is_some_and(|it| it.names(&self.seat));
         Reply {
             tag: request.tag,
             chain: request.chain,
             from: self.seat.clone(),
+            forebears: if is_named { Vec::new() } else { self.forebears.clone() },
             clock,
             versions: self.versions,
             answer,

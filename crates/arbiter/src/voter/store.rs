@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use config::{Cluster, VoterConfig};
 use net::since_boot;
-use register::{Chain, ChainState, Life, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
+use register::{Chain, ChainState, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
 use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState, VoterClock};
 
 use super::log::Log;
@@ -51,9 +51,10 @@ impl Store {
     /// Begins a new life of `voter`, on whatever its folder has.
     pub fn open(cluster: &Cluster, voter: &VoterConfig) -> Result<Self, ArbiterError> {
         let log = Log::open(&voter.data_dir, cluster.id, VoterId(voter.number), cluster.grid.shards.into())?;
-        let life = Life { incarnation: Incarnation(rand::random()), disk: log.disk() };
+        let life = log.life();
         let state = State {
-            voter: Voter::new(Seat { peer: peer_of(voter), life }, log.states().cloned()),
+            voter: Voter::new(Seat { peer: peer_of(voter), life }, log.states().cloned())
+                .heir_of(log.forebears()),
             unwritten: BTreeMap::new(),
             log: Some(log),
             writes_begun: 0,

@@ -211,3 +211,29 @@ fn without_voters_a_whole_shard_serves_on_and_one_with_a_replica_away_stops() {
     voters.into_iter().for_each(|voter| harness.start(voter).unwrap());
     harness.decide(pay).exits(0);
 }
+
+#[test]
+fn a_voter_that_restarts_beside_a_dead_one_keeps_the_quorum_unless_its_folder_has_gone_back() {
+    let mut harness =
+        Harness::started(&Layout::small(PAIR).with_voters(3).set("replace_after_millis", 600_000));
+    let mut operator =
+        arbiter::connect(harness.cluster(), harness.cluster().credentials_for(Role::Operator).unwrap());
+    let paths = ["log-0", "log-1"].map(|name| harness.path().join("arbiter2").join(name));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+
+    harness.kill_together(["arbiter1", "arbiter2"]);
+    let old = paths.each_ref().map(|path| std::fs::read(path).unwrap());
+    harness.start("arbiter2").unwrap();
+    eventually("its new life to be named", || {
+        let voter = operator.survey().remove(2);
+        (voter.pid.is_some() && voter.named == voter.chains).then_some(())
+    });
+    eventually("a quorum", || operator.cluster_record().ok());
+
+    harness.kill("arbiter2");
+    paths.iter().zip(old).for_each(|(path, bytes)| std::fs::write(path, bytes).unwrap());
+    harness.start("arbiter2").unwrap();
+    eventually("its start", || operator.survey()[2].pid);
+    assert!(operator.cluster_record().is_err());
+}

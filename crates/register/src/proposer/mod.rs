@@ -23,7 +23,7 @@ use round::Round;
 use types::planted::Bug;
 use types::{Digest, Incarnation, MachineTime, Moment};
 
-use crate::quorum::{is_quorum, most_tolerance};
+use crate::quorum::{Vote, most_tolerance};
 use crate::record::everybody;
 use crate::timing::{LEAST_BACKOFF, MOST_BACKOFF, PROMISES_KEPT, RESEND};
 use crate::{Answer, Ask, Ballot, Chain, Peer, Rank, Record, Reply, Request, Seat, Tag, VoterId};
@@ -161,7 +161,7 @@ impl Proposer {
 
     /// Takes a voter's reply.
     pub fn handle(&mut self, now: Moment, reply: Reply) {
-        let Reply { tag, chain, from, clock, answer, .. } = reply;
+        let Reply { tag, chain, from, forebears, clock, answer, .. } = reply;
         if tag.asker != self.own || chain != self.chain {
             return;
         }
@@ -176,7 +176,9 @@ impl Proposer {
             running.rebase();
             return self.begin_round(now, running);
         }
-        if tag.step == running.round.step && self.count(now, &mut running, from, answer) {
+        if tag.step == running.round.step
+            && self.count(now, &mut running, Vote { seat: from, forebears }, answer)
+        {
             return self.conclude(now, running);
         }
         self.running = Some(running);
@@ -256,14 +258,14 @@ impl Proposer {
     }
 
     /// Returns whether the step has its quorum.
-    fn count(&mut self, now: Moment, running: &mut Running, from: Seat, answer: Answer) -> bool {
+    fn count(&mut self, now: Moment, running: &mut Running, vote: Vote, answer: Answer) -> bool {
         let is_founding = self.is_founding(running);
         // Such a read only finds out who is there, and confirms nothing.
         let is_survey = running.round.ask == Ask::Read && (is_founding || self.base.is_none());
         match (answer, &running.round.ask) {
             (Answer::Lacks, ask) => {
                 let request = self.request(running.round.step, ask.clone(), true);
-                let peers = self.peers().into_iter().filter(|peer| peer.id == from.peer.id);
+                let peers = self.peers().into_iter().filter(|peer| peer.id == vote.seat.peer.id);
                 self.requests.extend(peers.map(|peer| (peer, request.clone())));
                 return false;
             }
@@ -278,7 +280,7 @@ impl Proposer {
                 self.give_way(now, running);
                 return false;
             }
-            _ if !running.round.counts(&from) => {
+            _ if !running.round.counts(&vote.seat) => {
                 self.give_way(now, running);
                 return false;
             }
@@ -295,9 +297,9 @@ impl Proposer {
             }
             _ => return false,
         }
-        running.round.add_vote(from);
+        running.round.add_vote(vote);
         match &self.base {
-            Some(base) if !is_founding => is_quorum(base, running.round.votes()),
+            Some(base) if !is_founding => running.round.has_quorum_of(base),
             _ if Bug::BeginWithMostVoters.is_planted() => {
                 2 * running.round.votes().count() > self.directory.len()
             }
@@ -333,7 +335,7 @@ impl Proposer {
             },
             _ if self.is_founding(&running) => {
                 if let (Call::Rebuild { value, follows, .. }, Some(base)) = (&running.call, &self.base)
-                    && is_quorum(base, running.round.votes())
+                    && running.round.has_quorum_of(base)
                     && !follows(value, &base.value)
                 {
                     running.call = Call::Read;

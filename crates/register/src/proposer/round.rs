@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use types::planted::Bug;
 use types::{Incarnation, Moment};
 
+use crate::quorum::{Vote, is_quorum};
 use crate::{Ask, Ballot, Record, Seat, VoterId};
 
 #[derive(Clone, Debug, Hash)]
@@ -25,7 +26,7 @@ pub(super) struct Round {
     pub is_own: bool,
     /// The lives that the proposer knew before it began.
     known: BTreeSet<Incarnation>,
-    votes: BTreeMap<VoterId, Seat>,
+    votes: BTreeMap<VoterId, Vote>,
 }
 
 impl Round {
@@ -55,8 +56,12 @@ impl Round {
         self.known.contains(&seat.life.incarnation) || Bug::RoundOutlivesRestart.is_planted()
     }
 
-    pub fn add_vote(&mut self, seat: Seat) {
-        self.votes.insert(seat.peer.id, seat);
+    pub fn add_vote(&mut self, vote: Vote) {
+        self.votes.insert(vote.seat.peer.id, vote);
+    }
+
+    pub fn has_quorum_of(&self, record: &Record) -> bool {
+        is_quorum(record, self.votes.values())
     }
 
     pub fn has_voted(&self, voter: VoterId) -> bool {
@@ -64,6 +69,6 @@ impl Round {
     }
 
     pub fn votes(&self) -> impl Iterator<Item = &Seat> {
-        self.votes.values()
+        self.votes.values().map(|it| &it.seat)
     }
 }

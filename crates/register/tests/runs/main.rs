@@ -37,17 +37,37 @@ fn swap_works(world: &mut World) -> bool {
 
 #[test]
 fn after_any_faults_within_f_every_voter_is_named_and_swaps_work() {
-    each_seed(run_with_faults);
+    each_seed(|seed| run_with_faults(seed, World::start));
 }
 
 #[test]
 #[should_panic(expected = "failed")]
 fn those_faults_break_plain_majorities() {
     plant(Some(Bug::TrustRestartedVoters));
-    each_seed(run_with_faults);
+    each_seed(|seed| run_with_faults(seed, World::start));
 }
 
-fn run_with_faults(seed: u64) {
+#[test]
+fn heirs_outlast_those_faults_too() {
+    each_seed(|seed| run_with_faults(seed, World::start_heir));
+}
+
+#[test]
+fn heirs_keep_the_quorum_beside_a_dead_voter_however_often_they_restart() {
+    each_seed(|seed| {
+        let world = &mut World::begun(seed, 3, 2);
+        world.kill(2);
+        for _ in 0..20 {
+            let (voter, micros) = (world.random.random_range(0..2), world.random.random_range(0..12_000));
+            world.start_heir(voter);
+            world.run_for(Duration::from_micros(micros));
+        }
+        world.run_for(REPLACE_AFTER + SETTLE);
+        assert!(world.names_exactly(&[0, 1]) && swap_works(world));
+    });
+}
+
+fn run_with_faults(seed: u64, restart: fn(&mut World, usize)) {
     let (voters, replicas) = SIZES[seed as usize % SIZES.len()];
     let world = &mut World::begun(seed, voters, replicas);
     let callers: Vec<_> = (0..4).map(|_| world.add_caller()).collect();
@@ -60,7 +80,7 @@ fn run_with_faults(seed: u64) {
             world.machines.iter().enumerate().filter(|it| it.0 != voter && it.1.is_behind).count();
         match world.random.random_range(0..20) {
             0 => world.kill(voter),
-            1 => world.start(voter),
+            1 => restart(world, voter),
             2 | 3 if others_behind < world.f.into() => {
                 let image = images[voter].choose(&mut world.random).cloned();
                 let image = image.filter(|_| world.random.random_bool(0.7));

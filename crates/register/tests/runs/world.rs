@@ -140,6 +140,14 @@ impl World {
         self.machines[voter].running = Some((Voter::new(seat, states), steward));
     }
 
+    /// Ends the voter's process, if it runs, and starts its heir.
+    pub fn start_heir(&mut self, voter: usize) {
+        let line = self.machines[voter].running.as_ref().map(|it| it.0.line()).unwrap_or_default();
+        self.start(voter);
+        let running = &mut self.machines[voter].running;
+        *running = running.take().map(|(heir, steward)| (heir.heir_of(&line), steward));
+    }
+
     /// Gives the running voters the cluster file's list of voters.
     pub fn hand_out_directory(&mut self) {
         let peers = self.peers();

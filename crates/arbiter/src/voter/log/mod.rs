@@ -4,6 +4,7 @@
 //! Both files are filled with zeros beforehand. So a sync writes no metadata, and a disk that fills up later does not matter.
 
 mod frames;
+mod receipt;
 #[cfg(test)]
 mod tests;
 
@@ -14,8 +15,9 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 pub use frames::{Contents, FORMAT, Snapshot, decode, encode};
-use register::{Chain, ChainState, DiskId, VoterId};
-use types::{ClusterId, Versions};
+use receipt::Receipts;
+use register::{Chain, ChainState, DiskId, Life, VoterId, forebears};
+use types::{ClusterId, Digest, Incarnation, Versions, tagged};
 
 use crate::ArbiterError;
 
@@ -35,6 +37,11 @@ pub(crate) struct Log {
     voter: VoterId,
     disk: DiskId,
     states: BTreeMap<Chain, ChainState>,
+    /// Of the disk's ID and the states, in any order.
+    digest: Digest,
+    receipts: Receipts,
+    /// This life's forebears, and then itself.
+    lives: Vec<Incarnation>,
     turn: u64,
     /// Where the next frame goes, and where that file ends.
     file: usize,
@@ -43,7 +50,7 @@ pub(crate) struct Log {
 }
 
 impl Log {
-    /// A log that is missing or damaged begins empty, as another disk.
+    /// Begins a new life. A log that is missing or damaged begins empty, as another disk.
     pub fn open(
         folder: &Path,
         cluster: ClusterId,
@@ -85,15 +92,38 @@ impl Log {
             files[file].write_all_at(&bytes[file], 0).map_err(failed)?;
         }
         let synced = files.iter().try_for_each(File::sync_all).and_then(|()| durable::sync_name(&paths[0]));
-        let states = states.into_iter().map(|state| (state.chain, state)).collect();
-        let mut log =
-            Self { _lock: lock, files, cluster, voter, disk, states, turn, file, offset: 0, capacity };
+        let states: BTreeMap<_, _> = states.into_iter().map(|state| (state.chain, state)).collect();
+        let digest = states.values().fold(Digest(disk.0), toggled);
+        let mut receipts = Receipts::of(&lock.0).map_err(failed)?;
+        let mut lives = forebears(&receipts.redeem(digest), states.values());
+        lives.push(Incarnation(rand::random()));
+        receipts.leave(&[digest], &lives).map_err(failed)?;
+        let mut log = Self {
+            _lock: lock,
+            files,
+            cluster,
+            voter,
+            disk,
+            states,
+            digest,
+            receipts,
+            lives,
+            turn,
+            file,
+            offset: 0,
+            capacity,
+        };
         synced.and_then(|()| log.begin_turn()).map_err(failed)?;
         Ok(log)
     }
 
-    pub fn disk(&self) -> DiskId {
-        self.disk
+    pub fn life(&self) -> Life {
+        Life { incarnation: self.lives[self.lives.len() - 1], disk: self.disk }
+    }
+
+    /// The earlier lives of which it has forgotten nothing (Rule V9).
+    pub fn forebears(&self) -> &[Incarnation] {
+        &self.lives[..self.lives.len() - 1]
     }
 
     pub fn states(&self) -> impl Iterator<Item = &ChainState> {
@@ -103,8 +133,18 @@ impl Log {
     /// Makes `changes` durable. After an error the log must not be used again.
     pub fn append(&mut self, changes: Vec<ChainState>) -> io::Result<()> {
         let frame = encode(self.turn, &changes);
-        self.states.extend(changes.into_iter().map(|state| (state.chain, state)));
-        if self.offset + frame.len() as u64 > self.capacity { self.begin_turn() } else { self.write(&frame) }
+        let before = self.digest;
+        for state in changes {
+            let with_new = toggled(self.digest, &state);
+            self.digest = self.states.insert(state.chain, state).iter().fold(with_new, toggled);
+        }
+        self.receipts.leave(&[before, self.digest], &self.lives)?;
+        if self.offset + frame.len() as u64 > self.capacity {
+            self.begin_turn()
+        } else {
+            self.write(&frame)
+        }?;
+        self.receipts.leave(&[self.digest], &self.lives)
     }
 
     fn begin_turn(&mut self) -> io::Result<()> {
@@ -123,6 +163,11 @@ impl Log {
         self.offset += frame.len() as u64;
         self.files[self.file].sync_data()
     }
+}
+
+/// Adds `state` to a digest that lacks it, or takes it out of one that has it.
+fn toggled(digest: Digest, state: &ChainState) -> Digest {
+    Digest(digest.0 ^ Digest::default().then(&tagged::encode(state)).0)
 }
 
 fn read(path: &Path) -> io::Result<Vec<u8>> {

@@ -2,7 +2,9 @@ use register::Ballot;
 use tempfile::TempDir;
 
 use super::frames::BLOCK_BYTES;
+use super::receipt::Receipt;
 use super::*;
+use crate::timing::RECEIPT_LIFETIME;
 
 const CLUSTER: ClusterId = ClusterId(7);
 
@@ -18,7 +20,7 @@ fn promise(log: &mut Log, counter: u64) -> io::Result<()> {
 /// Its disk, and the last promise on it.
 fn reopened(folder: &TempDir) -> (DiskId, Option<u64>) {
     let log = open(folder);
-    (log.disk(), log.states().next().map(|it| it.promised.counter))
+    (log.disk, log.states().next().map(|it| it.promised.counter))
 }
 
 /// A log in its second turn, with a snapshot and three more frames of one block each. Also returns that file.
@@ -28,7 +30,7 @@ fn written() -> (TempDir, DiskId, PathBuf) {
     let mut log = open(&folder);
     (2..=4).for_each(|counter| promise(&mut log, counter).unwrap());
     let file = folder.path().join(FILES[log.file]);
-    (folder, log.disk(), file)
+    (folder, log.disk, file)
 }
 
 fn spoil_block(file: &Path, block: usize) {
@@ -84,6 +86,62 @@ fn a_folder_serves_one_cluster_one_voter_one_format_and_one_process() {
     fs::write(&file, &later).unwrap();
     assert!(matches!(open_as(CLUSTER, 0), Err(ArbiterError::OtherFormat(_, 99))));
     assert_eq!(fs::read(file).unwrap(), later);
+}
+
+#[test]
+fn a_life_is_the_heir_of_the_last_even_after_a_write_that_failed() {
+    let (folder, ..) = written();
+    let mut log = open(&folder);
+    let life = log.life().incarnation;
+    promise(&mut log, 5).unwrap();
+    log.break_disk();
+    promise(&mut log, 6).unwrap_err();
+    drop(log);
+    assert_eq!(open(&folder).forebears().last(), Some(&life));
+}
+
+#[test]
+fn a_log_that_has_lost_a_synced_write_makes_no_heir() {
+    let (folder, _, file) = written();
+    spoil_block(&file, 3);
+    assert_eq!(open(&folder).forebears(), []);
+}
+
+#[test]
+fn copies_that_are_put_back_make_no_heir_even_with_a_copy_of_the_receipt() {
+    for copied in [2, 3] {
+        let (folder, ..) = written();
+        let mut log = open(&folder);
+        let paths = [folder.path().join(FILES[0]), folder.path().join(FILES[1]), log.receipts.path.clone()];
+        let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
+        promise(&mut log, 5).unwrap();
+        drop(log);
+        copies[..copied].iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+        assert_eq!(open(&folder).forebears(), []);
+    }
+}
+
+#[test]
+fn a_copy_of_a_running_voters_folder_makes_no_heir() {
+    let ((folder, ..), copy) = (written(), tempfile::tempdir().unwrap());
+    let _running = open(&folder);
+    FILES.iter().for_each(|name| _ = fs::copy(folder.path().join(name), copy.path().join(name)).unwrap());
+    assert_eq!(open(&copy).forebears(), []);
+}
+
+#[test]
+fn a_receipt_that_is_old_or_from_another_boot_makes_no_heir() {
+    let is_heir = |change: fn(&mut Receipt)| {
+        let (folder, ..) = written();
+        let path = open(&folder).receipts.path;
+        let mut receipt = tagged::decode(&fs::read(&path).unwrap()).unwrap();
+        change(&mut receipt);
+        fs::write(path, tagged::encode(&receipt)).unwrap();
+        !open(&folder).forebears().is_empty()
+    };
+    assert!(is_heir(|_| {}));
+    assert!(!is_heir(|it| it.boot.clear()));
+    assert!(!is_heir(|it| it.made_at.0 -= RECEIPT_LIFETIME.as_nanos() as u64));
 }
 
 impl Log {

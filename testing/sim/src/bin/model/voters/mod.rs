@@ -1,4 +1,4 @@
-//! Rules V1 to V6: one chain of the arbiter, with the shipped [`Voter`] and [`Proposer`].
+//! Rules V1 to V6 and V9: one chain of the arbiter, with the shipped [`Voter`] and [`Proposer`].
 //!
 //! Each proposer makes one call. The calls begin in any order and overlap freely. A request may reach any voter at any time, and
 //! its reply may be lost. An accept may also come at any later time, again and again. A dead or paused voter is one that gets
@@ -14,7 +14,7 @@ mod suite;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::hash::{DefaultHasher, Hash, Hasher};
 use std::sync::Arc;
 use std::time::Duration;
@@ -79,6 +79,8 @@ enum Caller {
 pub struct State {
     voters: Vec<Shared<Voter>>,
     behind: BTreeSet<usize>,
+    /// The lives that have ended and whose receipts can still be redeemed, as they ended.
+    receipts: BTreeMap<usize, Shared<Voter>>,
     callers: Vec<Caller>,
     /// Every accept that was ever sent, in the order of their hashes.
     accepts: Vec<Shared<Request>>,
@@ -97,6 +99,12 @@ pub enum Disk {
     First,
     /// The disk that replaced that one, as it began.
     Emptied,
+    /// A sound one, with the receipt of the life that has just ended.
+    Proven,
+    /// The folder and the receipt that an earlier life left behind. The lives since ran on another host, or a release that has no receipts.
+    LeftBehind,
+    /// The same, although that life has had an heir, as when a machine is resumed with its memory. The rules assume that away.
+    Resumed,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -157,20 +165,32 @@ impl Bounds {
         state.restarts += 1;
         let old = &state.voters[voter].1;
         let own = old.seat().life.disk;
+        let forebear = match disk {
+            Disk::Proven => Some(state.voters[voter].clone()),
+            Disk::LeftBehind | Disk::Resumed => Some(state.receipts.remove(&voter)?),
+            _ => None,
+        };
+        if self.disks.contains(if disk == Disk::Proven { &Disk::Resumed } else { &Disk::LeftBehind }) {
+            state.receipts.insert(voter, state.voters[voter].clone());
+        }
         let (id, stored) = match disk {
-            Disk::Sound => (own, old.states().next().cloned()),
+            Disk::Sound | Disk::Proven | Disk::LeftBehind | Disk::Resumed => {
+                let last = forebear.as_ref().map_or(old, |it| &it.1);
+                (last.seat().life.disk, last.states().next().cloned())
+            }
             Disk::Blank => (DiskId(state.restarts.into()), None),
             Disk::First => (DiskId(0), self.first_disk(voter)),
             Disk::Emptied => (Some(own).filter(|&it| it != DiskId(0))?, None),
         };
-        state.voters[voter] = Shared::new(Voter::new(seat(voter, state.restarts, id), stored));
+        let line = forebear.map(|it| it.1.line()).unwrap_or_default();
+        state.voters[voter] = Shared::new(Voter::new(seat(voter, state.restarts, id), stored).heir_of(&line));
         // A steward dies with its voter.
         for (caller, &wish) in state.callers.iter_mut().zip(self.wishes) {
             if wish == Wish::Name(voter) && *caller != Caller::Waiting {
                 *caller = Caller::Done;
             }
         }
-        state.behind.extend((disk != Disk::Sound).then_some(voter));
+        state.behind.extend((!matches!(disk, Disk::Sound | Disk::Proven)).then_some(voter));
         (state.behind.len() <= self.behind).then_some(())
     }
 }
@@ -198,6 +218,7 @@ impl State {
                     tag,
                     chain: CHAIN,
                     from,
+                    forebears: Vec::new(),
                     clock: clock(),
                     versions: None,
                     contacts: Contacts::default(),
@@ -260,6 +281,7 @@ impl Model for Bounds {
         vec![State {
             voters: (0..self.voters + self.newcomers).map(voter).collect(),
             behind: BTreeSet::new(),
+            receipts: BTreeMap::new(),
             callers: vec![Caller::Waiting; self.wishes.len()],
             accepts: Vec::new(),
             chosen: self.first_record().into_iter().map(Shared::new).collect(),
@@ -333,6 +355,7 @@ impl Model for Bounds {
                             tag,
                             chain: CHAIN,
                             from,
+                            forebears: Vec::new(),
                             clock: clock(),
                             versions: None,
                             contacts: Contacts::default(),

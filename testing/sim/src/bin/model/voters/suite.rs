@@ -79,8 +79,11 @@ pub const BLANK_DISKS: Bounds = Bounds { alone: 1, restarts: 3, behind: 3, disks
 /// One voter after another goes back and recovers, while a read is under way.
 pub const RECOVERY: Bounds = Bounds { wishes: &[Swap, Read, Name(0)], alone: 1, restarts: 2, ..OLD_DISKS };
 pub const OLD_DISKS: Bounds = Bounds { disks: &[Disk::First], ..RIVALS };
+/// An heir beside an old disk, or after one, or on a folder that was left behind.
+pub const HEIRS: Bounds =
+    Bounds { restarts: 2, disks: &[Disk::Proven, Disk::First, Disk::LeftBehind], ..LEASE };
 
-pub const SUITE: [Bounds; 19] = [
+pub const SUITE: [Bounds; 24] = [
     Bounds { retries: 1, ..RIVALS },
     Bounds { restarts: 2, ..RIVALS },
     Bounds { retries: 1, restarts: 2, ..LEASE },
@@ -98,6 +101,11 @@ pub const SUITE: [Bounds; 19] = [
     Bounds { wishes: &[Reseat { staying: 3 }, Swap], restarts: 2, ..OLD_DISKS },
     Bounds { wishes: &[Swap, Read, Reseat { staying: 3 }], ..RECOVERY },
     RECOVERY,
+    Bounds { wishes: &[Swap, Swap], ..HEIRS },
+    Bounds { restarts: 3, hasty_reads: true, ..HEIRS },
+    Bounds { disks: HEIRS.disks, ..RECOVERY },
+    Bounds { wishes: &[Name(0), Swap], ..HEIRS },
+    Bounds { voters: 4, disks: &[Disk::Sound, Disk::Proven, Disk::LeftBehind], ..HEIRS },
     Bounds { voters: 4, ..LEASE },
     Bounds { voters: 5, f: 2, wishes: &[Swap, Read], alone: 1, restarts: 3, behind: 2, ..OLD_DISKS },
 ];

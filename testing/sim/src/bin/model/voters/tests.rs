@@ -2,8 +2,8 @@
 
 use types::planted::Bug;
 
-use super::suite::{BEGINNING, BLANK_DISKS, LEASE, OLD_DISKS, RECOVERY, RIVALS};
-use super::{Bounds, FRESH, ONE_RECORD};
+use super::suite::{BEGINNING, BLANK_DISKS, HEIRS, LEASE, OLD_DISKS, RECOVERY, RIVALS};
+use super::{Bounds, Disk, FRESH, ONE_RECORD};
 use crate::search::search;
 use crate::tests::{assert_kept, broken_promise};
 
@@ -71,4 +71,14 @@ fn a_majority_can_begin_a_chain_twice() {
 #[test]
 fn more_than_f_old_disks_read_a_stale_record() {
     assert_eq!(broken_promise(search(Bounds { alone: 1, restarts: 2, behind: 2, ..LEASE }, 1)), FRESH);
+}
+
+#[test]
+fn a_read_is_fresh_although_heirs_count_as_named() {
+    assert_holds(HEIRS, &[BEHIND]);
+}
+
+#[test]
+fn two_heirs_of_one_life_read_a_stale_record() {
+    assert_eq!(broken_promise(search(Bounds { disks: &[Disk::Proven, Disk::Resumed], ..HEIRS }, 1)), FRESH);
 }
