@@ -73,7 +73,10 @@ impl ClusterRecord {
         assert!(self.new_chains.is_none(), "the last reservations' chains are begun first");
         let mut children = Vec::new();
         for parent in (parents - self.orders().map(|it| it.parent).collect()).iter() {
-            let is_unused = |it: &&mut Reservation| it.parent == parent && !existing.contains(it.child);
+            // A rebuild may leave a parent several unused numbers. Its children's still rise.
+            let own = self.reservations.iter().filter(|it| it.parent == parent).map(|it| it.child);
+            let youngest = own.filter(|&it| existing.contains(it)).max();
+            let is_unused = |it: &&mut Reservation| it.parent == parent && Some(it.child) > youngest;
             if let Some(unused) = self.reservations.iter_mut().find(is_unused) {
                 unused.is_ordered = true;
                 continue;

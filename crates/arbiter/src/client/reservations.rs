@@ -39,8 +39,9 @@ impl Arbiter {
     }
 
     /// Once every shard has been [rebuilt](Self::rebuild), gives the cluster's record the reservations that it has lost, and a new
-    /// chain to each unused one that has no quorum.
-    pub fn rebuild_reservations(&mut self) -> Result<(), ArbiterError> {
+    /// chain to each unused one that has no quorum. So it does for the numbers of `awaited` shards, whose blank recruits can only
+    /// learn from a reservation that their split is over.
+    pub fn rebuild_reservations(&mut self, awaited: ShardSet) -> Result<(), ArbiterError> {
         let shards: Vec<_> = self.report_all()?.into_iter().filter_map(|it| it.configuration).collect();
         let made = shards.iter().filter_map(|it| Some((it.origin()?.parent, it.shard)));
         let prepared = shards.iter().filter_map(|it| Some((it.shard, it.splitting.as_ref()?.child)));
@@ -53,6 +54,10 @@ impl Arbiter {
             _ = self.report(child);
             Some((self.last_shown(child)?.reserved_for?, child))
         }));
+        // No shard prepares such a split, so any parent sends the recruit away.
+        let forgotten =
+            awaited.filter(|it| it.0 >= record.first_shards) - known.iter().map(|it| it.1).collect();
+        known.extend(forgotten.iter().map(|child| (ShardId(0), child)));
         for (parent, child) in known {
             while record.reservations.iter().all(|it| it.child != child) {
                 record.reservations.push(Reservation { parent, child, is_ordered: false });

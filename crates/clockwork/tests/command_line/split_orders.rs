@@ -1,6 +1,6 @@
 //! `shard split` only follows the order that the voters keep: cancelling it, and repeating it.
 
-use std::fs::File;
+use std::fs::{self, File};
 
 use harness::rig::Harness;
 use server::admin;
@@ -76,4 +76,47 @@ fn a_childs_only_witness_is_not_taken_for_a_further_replica() {
     let harness = Harness::started(&calm(Grid { spares: 3, ..PAIR }).with_voters(5));
     harness.run("shard split --all").exits(0);
     harness.run("replica add --hosts 127.0.1.1").fails_with("must keep its witnesses; add 1");
+}
+
+/// Kills everything, leaves `recruits` as they are before their first copy has ended, and starts it all with empty voters.
+fn lose_voters_beside(harness: &mut Harness, recruits: &[String]) {
+    harness.kill_everything();
+    harness.wipe("arbiter").unwrap();
+    for folder in recruits.iter().map(|name| harness.path().join(name).join("members/s1-replica")) {
+        _ = fs::remove_dir_all(&folder);
+        fs::create_dir(folder).unwrap();
+    }
+    harness.start_all().unwrap();
+    eventually("the rebuild", || harness.run("recover rebuild-configuration").code.filter(|&code| code == 0));
+}
+
+/// The recruits of a split that cannot end, once every standby has a folder.
+fn recruits_of_stuck_split(harness: &Harness) -> Vec<String> {
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    for spare in harness.cluster().grid.spare_ids().iter() {
+        let standbys = || Some(admin::process_status(harness.cluster(), spare).ok()?.witnesses);
+        eventually("a standby's folder", || standbys()?.into_iter().find(|it| it.durable.slot.0 > 0));
+    }
+    drop(begin_stuck_split(harness));
+    let splitting = eventually("the split", || harness.configuration()?.splitting);
+    splitting.recruits.values().map(|it| it.process_name(ShardId(0))).collect()
+}
+
+#[test]
+fn a_rebuild_takes_no_risk_for_recruits_that_have_yet_to_copy() {
+    let mut harness = cluster();
+    let recruits = recruits_of_stuck_split(&harness);
+    lose_voters_beside(&mut harness, &recruits);
+    assert_eq!(harness.balance(), 1000);
+}
+
+#[test]
+fn a_rebuild_frees_the_blank_recruit_of_a_cancelled_split() {
+    let mut harness = cluster();
+    let recruits = recruits_of_stuck_split(&harness);
+    harness.run("shard split --cancel").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+    lose_voters_beside(&mut harness, &recruits);
+    harness.run("wait --seconds 90").exits(0);
+    assert_eq!(harness.run("shard split --all --json").exits(0).json()["shards"], 2);
 }

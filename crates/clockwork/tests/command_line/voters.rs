@@ -115,17 +115,18 @@ fn a_replaced_voter_that_starts_again_takes_no_seat_from_its_successor() {
     harness.run("wait --seconds 90").exits(0);
 }
 
-/// Starts `voter` again, with a cluster file by which it does not find these `others`.
-fn cut_off_from(harness: &mut Harness, voter: &str, others: &[usize]) -> Background {
+/// Starts a voter or a node again, with a cluster file by which it does not find these `others` among the voters.
+fn cut_off_from(harness: &mut Harness, name: &str, others: &[usize]) -> Background {
     let mut changes = vec![Override::new("replace_after_millis", 3_000)];
     for other in others.iter().map(|&it| &harness.cluster().voters[it]) {
         let nowhere = format!("\"127.0.1.2:{}\"", other.address.port());
         changes.push(Override::new(&format!("voters.{}.address", other.name), nowhere));
     }
     let draft = Draft::read(&harness.path().join("cluster.toml")).unwrap().with(&changes);
-    draft.write(&harness.path().join(format!("{voter}.toml"))).unwrap();
-    harness.kill(voter);
-    Background::start(harness.path(), &format!("arbiter --name {voter} --cluster {voter}.toml"))
+    draft.write(&harness.path().join(format!("{name}.toml"))).unwrap();
+    harness.kill(name);
+    let command = if name.starts_with("arbiter") { "arbiter" } else { "node" };
+    Background::start(harness.path(), &format!("{command} --name {name} --cluster {name}.toml"))
 }
 
 #[test]
@@ -236,4 +237,19 @@ fn a_voter_that_restarts_beside_a_dead_one_keeps_the_quorum_unless_its_folder_ha
     harness.start("arbiter2").unwrap();
     eventually("its start", || operator.survey()[2].pid);
     assert!(operator.cluster_record().is_err());
+}
+
+#[test]
+fn no_loss_is_judged_by_an_epoch_that_the_voters_have_left() {
+    let mut harness = calm(3);
+    harness.kill(R1S0);
+    harness.decide("authorize --account 1 --amount 1").exits(0);
+    harness.kill("r0s0");
+    let _unaware = cut_off_from(&mut harness, "r1s0", &[0, 1, 2]);
+    eventually("it to wait", || server::admin::status(harness.cluster(), R1S0).ok()?.status.stuck);
+    eventually("the refusal", || {
+        let ran = harness.run("recover accept-loss --shard 0").exits(1);
+        assert!(!ran.stdout.contains("MAY LOSE"), "{ran:?}");
+        ran.stderr.contains("know only epoch").then_some(())
+    });
 }

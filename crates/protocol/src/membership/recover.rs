@@ -96,6 +96,29 @@ impl Testimony {
     }
 }
 
+/// Those of the `recruits` that have yet to finish a copy, and so have confirmed nothing.
+///
+/// Their own folders are blank, as after the loss of a disk. What tells the two apart is the folder that the same process has as a
+/// standby of the shard which recruited it. That vouches only if the disk has lasted, or has been shown a configuration since.
+fn still_copying(recruits: ReplicaSet, own: &Testimonies, of_standbys: &Testimonies) -> ReplicaSet {
+    let is_blank = |it: &Testimony| it.standing == Standing::Empty && it.configuration.is_none();
+    let has_lasted = |it: &Testimony| it.vouched_configuration().is_ok();
+    recruits.filter(|it| {
+        own.get(&it).is_none_or(is_blank) && of_standbys.get(&it.as_witness()).is_some_and(has_lasted)
+    })
+}
+
+/// Those whose `testimonies` show that they have acted on no later configuration than the newest among them.
+pub fn vouching(testimonies: &Testimonies) -> ReplicaSet {
+    let vouched =
+        || testimonies.iter().filter_map(|(&node, it)| Some((node, it.vouched_configuration().ok()?)));
+    let newest = vouched().map(|(_, it)| it).max_by_key(|it| it.epoch);
+    let recruits = newest
+        .iter()
+        .flat_map(|it| it.recruits.values().copied().filter(|&node| !it.relied_on().contains(node)));
+    still_copying(recruits.collect(), testimonies, testimonies) | vouched().map(|(node, _)| node).collect()
+}
+
 /// Why a lost configuration cannot be rebuilt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RebuildRefusal {
@@ -138,7 +161,7 @@ pub fn rebuild_configuration(
         return Err(RebuildRefusal::Forked(newest.epoch));
     }
     // The operator's cluster file may lack a replica that has since become a member.
-    let unheard = (nodes | newest.member_set()).filter(|node| vouched_by(node).is_none()) - excused;
+    let unheard = (nodes | newest.member_set()) - vouching(testimonies) - excused;
     if !unheard.is_empty() && !Bug::RebuildWithoutEveryNode.is_planted() {
         return Err(RebuildRefusal::Unheard { nodes: unheard, newest: newest.epoch });
     }
@@ -148,13 +171,15 @@ pub fn rebuild_configuration(
 /// Rule 24: the configuration with which to begin a parent's new chain, given the one that [`rebuild_configuration`] found.
 ///
 /// The lost voters may have decided a split that only its recruits have heard of, and those may be serving. So while `parent`
-/// prepares one, they must testify too. They do so as replicas of the child, whichever shard they follow.
+/// prepares one, they must testify too. They do so as replicas of the child, whichever shard they follow. `of_parent` has
+/// only processes that have also been asked for the child.
 ///
 /// If the result still prepares the split, the child's chain begins with a [reservation](Configuration::reservation). If it has the
 /// child, it begins with the child's first configuration, unless a node has a later one.
 pub fn settle_split(
     parent: &Configuration,
     excused: ReplicaSet,
+    of_parent: &Testimonies,
     of_child: &Testimonies,
 ) -> Result<Configuration, RebuildRefusal> {
     let Some(splitting) = &parent.splitting else { return Ok(parent.clone()) };
@@ -162,8 +187,8 @@ pub fn settle_split(
     if let Some(child) = known.filter(|it| it.shard == splitting.child).min_by_key(|it| it.epoch) {
         return split::deduce_decision(parent, child).ok_or(RebuildRefusal::Forked(parent.epoch.next()));
     }
-    let vouches = |node| of_child.get(&node).is_some_and(|it| it.vouched_configuration().is_ok());
-    match parent.split_recruits().filter(|node| !vouches(node)) - excused {
+    let recruits = parent.split_recruits();
+    match recruits - vouching(of_child) - still_copying(recruits, of_child, of_parent) - excused {
         ReplicaSet::EMPTY => Ok(parent.clone()),
         nodes => Err(RebuildRefusal::Unheard { nodes, newest: parent.epoch }),
     }

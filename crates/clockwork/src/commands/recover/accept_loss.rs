@@ -54,7 +54,6 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let numbers: Vec<_> = shards.iter().map(|shard| shard.0.to_string()).collect();
     let outcome = each_shard(&shards, |shard| {
         let (consent, running) = examine(cluster, shard)?;
-        expect_quorum(cluster, shard)?;
         if !args.lose_acknowledged_answers {
             return Ok(());
         }
@@ -75,14 +74,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-/// Without a quorum of voters there is no swap, and a later epoch than the nodes know may have answered.
-fn expect_quorum(cluster: &Cluster, shard: ShardId) -> anyhow::Result<()> {
+/// Without a quorum of voters there is no swap. And a node that has just started knows only its disk's epoch, while a later one may
+/// have answered, with other members.
+fn expect_current(cluster: &Cluster, Consent { shard, epoch, .. }: Consent) -> anyhow::Result<()> {
     let mut arbiter = arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?);
     let report = arbiter.report(shard).context("no shard can go on without the arbiter")?;
+    let current = report.configuration.with_context(|| {
+        format!(
+            "nothing was changed, as the arbiter has no configuration of shard {}; run `clockwork recover rebuild-configuration` first",
+            shard.0
+        )
+    })?;
     ensure!(
-        report.configuration.is_some(),
-        "nothing was changed, as the arbiter has no configuration of shard {}; run `clockwork recover rebuild-configuration` first",
-        shard.0
+        current.epoch <= epoch,
+        "nothing was changed, as shard {} is in epoch {}, and the nodes that answer know only epoch {epoch}; run this again once they \
+         have reached the voters",
+        shard.0,
+        current.epoch
     );
     Ok(())
 }
@@ -129,6 +137,7 @@ fn examine(cluster: &Cluster, shard: ShardId) -> anyhow::Result<(Consent, NodeSe
     testimonies.retain(|&member, _| involved.contains(member));
     let (consent, stuck) = accept_loss(shard, involved, &testimonies)
         .map_err(|why| explain_refusal(cluster, shard, why, &unheard))?;
+    expect_current(cluster, consent)?;
     explain_loss(cluster, consent, stuck, &testimonies, &unheard);
     Ok((consent, cluster.grid.nodes_of(shard, testimonies.keys().copied().collect())))
 }

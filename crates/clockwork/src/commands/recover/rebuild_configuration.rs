@@ -5,11 +5,11 @@ use anyhow::{anyhow, bail};
 use arbiter::Arbiter;
 use archive::Notice;
 use config::Cluster;
-use protocol::Stage;
-use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration, settle_split};
+use protocol::recover::{RebuildRefusal, Testimonies, rebuild_configuration, settle_split, vouching};
+use protocol::{Stage, Status};
 use server::admin::{self, AdminError, Shards};
 use tls::Role;
-use types::{Configuration, NodeId, NodeSet, ReplicaSet, ShardId};
+use types::{Configuration, Epoch, NodeId, NodeSet, ReplicaSet, ShardId};
 
 use super::{each_shard, gather_testimonies, involved};
 use crate::archive_notice::ArchiveNotice;
@@ -46,7 +46,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let (known_now, mut lost) = lost_shards(cluster, &mut arbiter)?;
     lost.retain(|&shard| !known.ids().contains(shard));
     rebuild(args, cluster, &mut arbiter, &known_now, &lost, excused)?;
-    Ok(arbiter.rebuild_reservations()?)
+    let blank = statuses(cluster).into_iter().filter(|it| !it.is_witness && it.epoch == Epoch(0));
+    Ok(arbiter.rebuild_reservations(blank.map(|it| it.shard).collect())?)
+}
+
+/// Of every replica and witness that answers.
+fn statuses(cluster: &Cluster) -> Vec<Status> {
+    let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
+    reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).cloned().collect()
 }
 
 /// A parent comes before its children, whose numbers are higher.
@@ -89,9 +96,7 @@ fn rebuild(
 
 /// Every shard, and those for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
 fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> anyhow::Result<(Shards, Vec<ShardId>)> {
-    let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
-    let statuses: Vec<_> =
-        reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).collect();
+    let statuses = statuses(cluster);
     let is_current = |stored: &Configuration| {
         statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
     };
@@ -127,8 +132,7 @@ fn newest_at_nodes(
             .and_then(|it| if it.shard == shard { Some(it) } else { first.cloned() });
     }
     // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
-    let sure = testimonies.iter().filter(|(_, it)| it.vouched_configuration().is_ok());
-    let sure: ReplicaSet = sure.map(|(&member, _)| member).collect();
+    let sure = vouching(&testimonies);
     let mut asked = involved(cluster, shard, &testimonies) | sure;
     // Without the word of one that is involved, a later epoch may have had any other process as a member.
     if asked != sure {
@@ -150,10 +154,12 @@ fn with_split_settled(
     excused: NodeSet,
 ) -> anyhow::Result<(Configuration, bool)> {
     let Some(splitting) = &parent.splitting else { return Ok((parent, false)) };
-    let (shard, (testimonies, _)) = (parent.shard, gather_testimonies(cluster, splitting.child));
+    let (shard, (of_child, silent)) = (parent.shard, gather_testimonies(cluster, splitting.child));
+    let (mut of_parent, _) = gather_testimonies(cluster, shard);
+    of_parent.retain(|&member, _| silent.iter().all(|it| it.0 != cluster.grid.node(member, shard)));
     let excused = parent.split_recruits().filter(|it| excused.contains(cluster.grid.node(it, shard)));
-    let settled = settle_split(&parent, excused, &testimonies).map_err(|why| explain(cluster, shard, why))?;
-    Ok((settled, settle_split(&parent, ReplicaSet::EMPTY, &testimonies).is_err()))
+    let settle = |excused| settle_split(&parent, excused, &of_parent, &of_child);
+    Ok((settle(excused).map_err(|why| explain(cluster, shard, why))?, settle(ReplicaSet::EMPTY).is_err()))
 }
 
 /// Says what each of those that were `asked` has seen, or why it cannot tell.
@@ -170,6 +176,7 @@ fn tell_testimonies(
             (member.process_name(shard), if member.is_witness() { " as a witness" } else { "" });
         match testimony.vouched_configuration() {
             Ok(configuration) => say!("{name} has seen epoch {}{role}.", configuration.epoch),
+            Err(_) if vouching(testimonies).contains(*member) => say!("{name} has yet to finish its copy."),
             Err(why) => say!("{name} cannot say what it has seen{role}: {why}"),
         }
     }

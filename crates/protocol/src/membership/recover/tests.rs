@@ -56,6 +56,28 @@ fn a_configuration_that_was_salvaged_from_a_damaged_folder_vouches_for_nothing()
 }
 
 #[test]
+fn a_blank_recruit_vouches_only_if_its_standbys_folder_has_lasted() {
+    let (recruit, nobody) = (ReplicaId(64), ReplicaSet::EMPTY);
+    let blank = Testimony { configuration: None, ..testimony(0, Standing::Empty) };
+    let replacing = Configuration { recruits: [(1, recruit)].into(), ..configuration(4) };
+    let splitting = types::Splitting { child: ShardId(1), recruits: replacing.recruits.clone() };
+    let splitting = Configuration { splitting: Some(splitting), ..configuration(4) };
+    let decide = |own: &Testimony, standby: &Testimony| {
+        let own = Testimonies::from([(recruit, own.clone())]);
+        let mut all =
+            from_the_first_nodes([Testimony { configuration: Some(replacing.clone()), ..restarted(4, 9) }]);
+        all.insert(recruit.as_witness(), standby.clone());
+        let is_settled = settle_split(&splitting, nobody, &all, &own).is_ok();
+        all.extend(own);
+        [is_settled, rebuild_configuration(set(&[0, 64]), nobody, &all).is_ok()]
+    };
+    assert_eq!(decide(&blank, &restarted(3, 9)), [true; 2]);
+    assert_eq!(decide(&blank, &blank), [false; 2]);
+    assert_eq!(decide(&testimony(3, Standing::Empty), &restarted(3, 9)), [false; 2]);
+    assert_eq!(decide(&Testimony { standing: Standing::Damaged, ..blank }, &restarted(3, 9)), [false; 2]);
+}
+
+#[test]
 fn a_member_that_the_operator_does_not_know_of_must_vouch_too() {
     let wider = Configuration { members: [(ReplicaId(2), Incarnation(1))].into(), ..configuration(5) };
     let heard =

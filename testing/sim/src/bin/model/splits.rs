@@ -326,7 +326,7 @@ impl State {
                 .ok()?
                 .clone();
         if asks_recruits {
-            parent = recover::settle_split(&parent, nobody, &of_child).ok()?;
+            parent = recover::settle_split(&parent, nobody, &of_parent, &of_child).ok()?;
         }
         let known = self.nodes.iter().map(|node| &*node.known).filter(|it| it.shard == CHILD);
         let child = known.chain(parent.child(CHILD)).max_by_key(|it| it.epoch).cloned();
