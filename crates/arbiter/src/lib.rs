@@ -16,6 +16,7 @@ mod voter;
 
 pub use client::{
     Arbiter, Report, VoterState, VoterStatus, check_release, connect, initialize, initialize_with,
+    unlisted_voters,
 };
 pub use cluster_record::{ClusterRecord, NewChains, Reservation};
 pub use error::ArbiterError;

@@ -1,5 +1,7 @@
 //! What is said on a voter's port. Each message is [`types::tagged`], and the stream's greeting has the version.
 
+use std::collections::BTreeSet;
+
 use config::{Cluster, VoterConfig};
 use net::{Link, NetError, Service, Terms};
 use register::{Misses, Peer, Reply, Request, Seat, Summary, VoterId};
@@ -70,6 +72,18 @@ pub struct Status {
     /// Whether it cannot use its `revoked.pem`.
     #[serde(default)]
     pub lacks_revocation_list: bool,
+    /// Which voters it knows of.
+    #[serde(default)]
+    pub roll: Roll,
+}
+
+/// The voters that one voter knows of. Releases before 0.4 tell of none.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roll {
+    /// Those with a seat in any of its records.
+    pub seated: BTreeSet<u8>,
+    /// Those of its cluster file.
+    pub in_file: BTreeSet<u8>,
 }
 
 /// How an operator wants a voter's process to end.

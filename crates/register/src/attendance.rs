@@ -1,10 +1,14 @@
 //! What a steward's surveys show of who reaches whom, and the seats that follow from it (Rule V8).
 //!
 //! One voter's suspicion decides nothing. If it did, a failing machine could drop a sound voter, become indispensable, and die. So
-//! each steward tells its own voter whom it misses, and every survey collects those lists.
+//! each steward tells its own voter whom it misses, and every survey collects those lists. A voter that cannot call out
+//! abstains: its silence counts against nobody, and vouches for nobody either.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
+
+use types::Incarnation;
+use types::planted::Bug;
 
 use crate::timing::SURVEY_EVERY;
 use crate::{Chain, Contacts, DiskId, Misses, Rank, Record, Seat, VoterId};
@@ -13,15 +17,19 @@ use crate::{Chain, Contacts, DiskId, Misses, Rank, Record, Seat, VoterId};
 pub(crate) const FEWEST_MISSES: u32 = 3;
 
 /// One voter's reply to a survey.
-#[derive(Clone, Debug)]
-pub(crate) struct Report {
+#[derive(Clone, Debug, Hash)]
+pub struct Report {
+    /// Who replies.
     pub seat: Seat,
+    /// Its latest records.
     pub ranks: BTreeMap<Chain, Rank>,
+    /// What it knows of the others.
     pub contacts: Contacts,
 }
 
-#[derive(Clone, Debug)]
-pub(crate) struct Attendance {
+/// One steward's surveys.
+#[derive(Clone, Debug, Hash)]
+pub struct Attendance {
     own: Seat,
     misses_to_drop: u32,
     /// Who has replied to anything since the last survey began.
@@ -30,6 +38,8 @@ pub(crate) struct Attendance {
     reports: BTreeMap<VoterId, Report>,
     earlier_reports: BTreeMap<VoterId, Report>,
     misses: Misses,
+    /// For how many surveys in a row no voter that replied has reached these lives.
+    unreached: BTreeMap<Incarnation, u32>,
     /// How many surveys have begun since its own voter last replied, in this life.
     own_misses: u32,
     /// How many have begun since most of the listed voters replied.
@@ -37,6 +47,7 @@ pub(crate) struct Attendance {
 }
 
 impl Attendance {
+    /// Those of the steward beside the voter in the seat `own`.
     pub fn new(own: Seat, replace_after: Duration) -> Self {
         let surveys = replace_after.as_nanos().div_ceil(SURVEY_EVERY.as_nanos());
         Self {
@@ -46,11 +57,13 @@ impl Attendance {
             reports: BTreeMap::new(),
             earlier_reports: BTreeMap::new(),
             misses: Misses::default(),
+            unreached: BTreeMap::new(),
             own_misses: 0,
             lonely_surveys: 0,
         }
     }
 
+    /// Whom it misses.
     pub fn misses(&self) -> &Misses {
         &self.misses
     }
@@ -71,6 +84,12 @@ impl Attendance {
     /// Counts who of the `listed` has missed the survey that ends now.
     pub fn end_survey(&mut self, listed: &[&Seat]) {
         self.own_misses = self.own_misses.saturating_add(1);
+        let unreached =
+            listed.iter().filter(|seat| self.reports.values().all(|it| it.contacts.misses.lists(seat)));
+        let longer = |seat: &&Seat| {
+            (seat.life.incarnation, self.misses_to_drop.min(self.unreached_for(seat).saturating_add(1)))
+        };
+        self.unreached = unreached.filter(|_| !self.reports.is_empty()).map(longer).collect();
         self.earlier_reports = std::mem::take(&mut self.reports);
         let present = std::mem::take(&mut self.present);
         let voters: BTreeSet<VoterId> = listed.iter().map(|seat| seat.peer.id).collect();
@@ -82,6 +101,10 @@ impl Attendance {
         let count =
             |seat: &&Seat| (seat.life.incarnation, self.misses.of(seat).saturating_add(is_in_touch.into()));
         self.misses = Misses(absent.map(count).collect());
+    }
+
+    fn unreached_for(&self, seat: &Seat) -> u32 {
+        self.unreached.get(&seat.life.incarnation).copied().unwrap_or(0)
     }
 
     /// Whether its own voter does not reply, as when its disk hangs.
@@ -100,11 +123,18 @@ impl Attendance {
     pub fn seats_for(&self, record: &Record) -> Vec<Seat> {
         let report_of = |seat: &Seat| self.reports.get(&seat.peer.id);
         let reports: Vec<&Report> = record.seats.iter().filter_map(report_of).collect();
-        let all_miss = |seat: &Seat, surveys| reports.iter().all(|it| it.contacts.misses.of(seat) >= surveys);
+        // One that abstains does not count its misses, so this steward has counted for it.
+        let all_miss = |seat: &Seat, surveys| {
+            let agreeing = reports.iter().filter(|it| it.contacts.misses.of(seat) >= surveys).count();
+            let others_abstain = self.unreached_for(seat) >= surveys
+                && reports.iter().all(|it| it.contacts.misses.lists(seat));
+            2 * agreeing > record.seats.len()
+                && (agreeing == reports.len() || others_abstain || Bug::MostVotersDropOne.is_planted())
+        };
         let absent = record.seats.iter().filter(|seat| report_of(seat).is_none());
         let mut next = record.clone();
         // A voter that only this steward misses has a say too, so the matter is left to one that reaches it.
-        if 2 * reports.len() > record.seats.len() && absent.clone().all(|seat| all_miss(seat, 1)) {
+        if absent.clone().all(|seat| all_miss(seat, 1)) {
             absent
                 .filter(|seat| all_miss(seat, self.misses_to_drop))
                 .for_each(|seat| next.drop_seat(seat.peer.id));

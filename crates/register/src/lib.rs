@@ -16,6 +16,7 @@ mod steward;
 pub mod timing;
 mod voter;
 
+pub use attendance::{Attendance, Report};
 pub use message::{Answer, Ask, Ballot, Contacts, Misses, Reply, Request, Summary, Tag};
 pub use proposer::{Call, Follows, Found, Outcome, Proposer, Upkeep};
 pub use quorum::tolerance;

@@ -109,7 +109,7 @@ impl Contacts {
     }
 }
 
-/// How many of one steward's surveys in a row these lives have missed.
+/// How many of one steward's surveys in a row these lives have missed. Those that most voters missed are not counted.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Misses(pub(crate) BTreeMap<Incarnation, u32>);
 
@@ -117,6 +117,11 @@ impl Misses {
     /// Whether the voter in `seat` has missed too many for a lost message or a slow sync.
     pub fn has_lost(&self, seat: &Seat) -> bool {
         self.of(seat) >= FEWEST_MISSES
+    }
+
+    /// Whether it has missed the last, be that counted or not.
+    pub(crate) fn lists(&self, seat: &Seat) -> bool {
+        self.0.contains_key(&seat.life.incarnation)
     }
 
     pub(crate) fn of(&self, seat: &Seat) -> u32 {

@@ -123,10 +123,24 @@ impl Voter {
         self.states().filter_map(summary).collect()
     }
 
-    /// Whom its steward misses. The word of one that has stopped surveying it, while others go on, counts no more.
+    /// Whom its steward misses. One that has stopped surveying it, while others go on, is taken to reach nobody.
     pub fn misses(&self) -> Misses {
         let is_stale = self.surveys.values().any(|&surveys| surveys >= FEWEST_MISSES);
-        if is_stale { Misses::default() } else { self.misses.clone() }
+        if is_stale {
+            Misses(self.seats().map(|it| (it.life.incarnation, 0)).collect())
+        } else {
+            self.misses.clone()
+        }
+    }
+
+    /// The seats of all its records.
+    pub fn seats(&self) -> impl Iterator<Item = &Seat> {
+        self.states().flat_map(|it| &it.record).flat_map(|it| &it.seats)
+    }
+
+    /// The voters of its cluster file, once its steward has told it.
+    pub fn directory(&self) -> Option<&BTreeSet<VoterId>> {
+        self.directory.as_ref()
     }
 
     /// Rule V4: whether the reply to `request` may leave at once. A read promises nothing. It shows a record that has been chosen,

@@ -20,6 +20,8 @@ pub enum Bug {
     ReadOverlooksAccepted,
     /// Rule V6: most voters are enough to begin a chain.
     BeginWithMostVoters,
+    /// Rule V8: a voter is dropped once most have missed it, although another reaches it.
+    MostVotersDropOne,
     /// Rule 23: a split is decided although a recruit's disk is short of the cut.
     SplitShortOfCut,
     /// Rule 24: an accepted loss goes on from a log that ends before a split.

@@ -14,7 +14,7 @@ pub use beginning::{initialize, initialize_with};
 use config::Cluster;
 use proposers::Proposers;
 use register::{Call, Chain, Found, Outcome, Record, VoterId};
-pub use survey::{VoterState, VoterStatus, check_release};
+pub use survey::{VoterState, VoterStatus, check_release, unlisted_voters};
 use tls::Credentials;
 use types::{
     ArbiterReply, ArbiterRequest, Configuration, MachineTime, ShardId, Version, VersionState, tagged,

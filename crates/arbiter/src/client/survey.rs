@@ -11,7 +11,7 @@ use tls::{Credentials, Identity};
 use types::{Admission, Incarnation, VersionState, Versions, WrongRelease};
 
 use super::Arbiter;
-use crate::message::{self, FromVoter, Status, TERMS, ToVoter};
+use crate::message::{self, FromVoter, Roll, Status, TERMS, ToVoter};
 use crate::timing::{CALL_TIMEOUT, POLL_EVERY, now};
 use crate::{ArbiterError, Ending};
 
@@ -42,6 +42,17 @@ pub struct VoterStatus {
     pub versions: Option<VersionState>,
     /// Whether it cannot use its `revoked.pem`.
     pub lacks_revocation_list: bool,
+    /// Which voters it knows of.
+    pub roll: Roll,
+}
+
+/// The voters that are not among `all` of the cluster file, but have a seat, or would get one if they started (Rule V8).
+pub fn unlisted_voters(all: &[VoterStatus]) -> BTreeSet<u8> {
+    let rolls = || all.iter().filter(|it| it.named > 0).map(|it| &it.roll);
+    let is_invited =
+        |voter: &&u8| 2 * rolls().filter(|it| it.in_file.contains(voter)).count() > rolls().count();
+    let known = rolls().flat_map(|it| it.seated.iter().chain(it.in_file.iter().filter(is_invited)));
+    known.copied().filter(|&voter| all.iter().all(|it| it.number != voter)).collect()
 }
 
 impl VoterStatus {
@@ -130,6 +141,7 @@ impl Arbiter {
                 speaks,
                 versions,
                 lacks_revocation_list: answer.as_ref().is_ok_and(|it| it.lacks_revocation_list),
+                roll: answer.as_ref().map(|it| it.roll.clone()).unwrap_or_default(),
             }
         };
         cluster.voters.iter().zip(&answers).map(status).collect()

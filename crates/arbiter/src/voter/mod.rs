@@ -146,6 +146,7 @@ impl Port {
                     speaks,
                     versions,
                     misses: self.store.misses(),
+                    roll: self.store.roll(),
                     lacks_revocation_list: self.credentials.lacks_revocation_list(),
                 })
             }

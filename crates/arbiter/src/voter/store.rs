@@ -16,7 +16,7 @@ use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionS
 
 use super::log::Log;
 use crate::ArbiterError;
-use crate::message::peer_of;
+use crate::message::{Roll, peer_of};
 use crate::timing::{HUNG_WRITE, SLOW_WRITE, now, wall_clock};
 
 const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
@@ -91,6 +91,12 @@ impl Store {
 
     pub fn misses(&self) -> Misses {
         self.state().voter.misses()
+    }
+
+    pub fn roll(&self) -> Roll {
+        let voter = &self.state().voter;
+        let in_file = voter.directory().into_iter().flatten().map(|it| it.0).collect();
+        Roll { seated: voter.seats().map(|it| it.peer.id.0).collect(), in_file }
     }
 
     pub fn syncs(&self) -> u64 {

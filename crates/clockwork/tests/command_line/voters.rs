@@ -253,3 +253,26 @@ fn no_loss_is_judged_by_an_epoch_that_the_voters_have_left() {
         ran.stderr.contains("know only epoch").then_some(())
     });
 }
+
+#[test]
+fn a_removal_has_not_ended_until_the_voters_have_the_new_file() {
+    let mut harness = calm(4);
+    let [theirs, own] = ["cluster.toml", "own.toml"].map(|name| harness.path().join(name));
+    std::fs::copy(&theirs, &own).unwrap();
+    harness.run("voter remove arbiter3 --cluster own.toml").exits(0);
+    let expect_told = |harness: &Harness| {
+        let refusal = || harness.run("wait --seconds 0 --cluster own.toml").exits(1).stderr;
+        eventually("the refusal", || refusal().contains("still count on arbiter3").then_some(()));
+        let status = || harness.run("status --cluster own.toml").stdout;
+        eventually("the note", || status().contains("arbiter3 is not in this cluster file").then_some(()));
+    };
+    expect_told(&harness);
+
+    eventually("its end", || harness.exit_status("arbiter3"));
+    harness.start("arbiter3").unwrap();
+    harness.run("wait --seconds 90").exits(0);
+    expect_told(&harness);
+
+    std::fs::rename(own, theirs).unwrap();
+    harness.run("wait --seconds 90").exits(0);
+}

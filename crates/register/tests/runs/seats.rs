@@ -209,3 +209,15 @@ fn a_voter_of_an_earlier_release_agrees_to_no_drop_but_lets_a_dropped_one_back_i
     world.run_for(SETTLE);
     assert!(world.names_exactly(&[0, 1, 2]));
 }
+
+#[test]
+fn a_dead_voter_is_dropped_beside_one_that_cannot_call_out() {
+    each_seed(|seed| {
+        let world = &mut out_of_step(seed, 5, 2);
+        // In every other run it does not even reach itself.
+        world.cuts = (0..5).filter(|&to| to != 3 || seed % 2 == 0).map(|to| (3, to)).collect();
+        world.kill(4);
+        world.run_for(REPLACE_AFTER + SETTLE * 2);
+        assert_eq!(listed(world), [0, 1, 2, 3]);
+    });
+}

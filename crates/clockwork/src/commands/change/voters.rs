@@ -96,7 +96,8 @@ fn remove(name: &str, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Re
     write(&Draft::read(&file.path)?.without_node(name), file, output_mode)?;
     output_mode.report(&json!({ "removed": name }));
     output_mode.say(
-        "Copy the cluster file to every host. Nothing needs a restart, and the voter's folder can be erased.",
+        "Copy the cluster file to every host, and run `clockwork wait`. Until then the voter has a seat again if it starts. Nothing \
+         needs a restart, and its folder can be erased.",
     );
     Ok(())
 }
@@ -145,9 +146,15 @@ fn stop(arbiter: &mut Arbiter, voter: &VoterConfig, output_mode: OutputMode) -> 
     Ok(())
 }
 
-/// Whether every record names every voter of the cluster file.
+/// Whether every record names every voter of the cluster file, and no other.
 pub fn expect_all_serve(cluster: &Cluster) -> anyhow::Result<()> {
-    for voter in connect(cluster)?.survey() {
+    let all = connect(cluster)?.survey();
+    if let Some(name) = arbiter::unlisted_voters(&all).pop_first().map(config::voter_name) {
+        anyhow::bail!(
+            "the voters still count on {name}, which this cluster file lacks; see `clockwork status`"
+        );
+    }
+    for voter in all {
         let (name, state) = (config::voter_name(voter.number), voter.state.name());
         ensure!(voter.state == VoterState::Serving, "{name} is {state}; see `clockwork status`");
     }

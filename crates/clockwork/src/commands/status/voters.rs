@@ -73,6 +73,12 @@ format!("no shard can fail over: {error}"),
             VoterStatus { named, chains, .. } => (named < chains)
                 .then(|| format!("{name}: {named} of {chains} records name it; restart no other voter yet")),
         };
-        self.each_voter().filter_map(note).collect()
+        let unlisted = arbiter::unlisted_voters(&self.voters).into_iter().map(config::voter_name).map(|name| {
+            format!(
+                "{name} is not in this cluster file, but has a seat among the voters, or gets one if it starts; give every host \
+                 the same file"
+            )
+        });
+        self.each_voter().filter_map(note).chain(unlisted).collect()
     }
 }

@@ -135,6 +135,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
         checks.extend(searches!(leaps::Leaps::SUITE, identity));
         checks.extend(searches!(results::Results::SUITE, identity));
         checks.extend(searches!(voters::SUITE, identity));
+        checks.extend(searches!(voters::seats::Seats::SUITE, identity));
         checks.extend(searches!(upgrades::Upgrades::SUITE, identity));
         checks.extend(searches!(splits::Splits::SUITE, identity));
         checks.extend(searches!(bounds, Protocol::new));

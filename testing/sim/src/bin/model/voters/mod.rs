@@ -10,6 +10,7 @@
 //!
 //! A voter is *behind* from a restart with an old or blank disk until it stores a record that names its new life.
 
+pub mod seats;
 mod suite;
 #[cfg(test)]
 mod tests;
