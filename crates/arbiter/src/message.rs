@@ -82,6 +82,8 @@ pub struct Status {
 pub struct Roll {
     /// Those with a seat in any of its records.
     pub seated: BTreeSet<u8>,
+    /// Those of them that its steward reaches.
+    pub heard: BTreeSet<u8>,
     /// Those of its cluster file.
     pub in_file: BTreeSet<u8>,
 }

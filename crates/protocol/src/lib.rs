@@ -20,6 +20,7 @@
 //! | Time | [`clock`], `node/time` |
 //! | Every timeout | [`Timing`] |
 //! | Replicas that disagree | `node/alarms` |
+//! | Whether an operator's change is harmless | [`change`] |
 //! | An operator's steps after a disaster | [`recover`] |
 
 pub mod clock;
@@ -44,7 +45,7 @@ pub use io::{
 };
 pub use membership::peers::Heard;
 pub use membership::split::{SplitOrder, SplitRefusal};
-pub use membership::{keep, lease, plan, recover, trim};
+pub use membership::{change, keep, lease, plan, recover, trim};
 pub use node::{FeedService, MOST_CALLS_IN_TURN, Node, Workload};
 pub use ordering::agreement::Agreement;
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};

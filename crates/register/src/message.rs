@@ -76,7 +76,7 @@ pub struct Reply {
     pub chain: Chain,
     /// Who replies.
     pub from: Seat,
-    /// The earlier lives of which it has proven that it has forgotten nothing (V9).
+    /// The earlier lives of which it has proven that it has forgotten nothing, until its record names this one (V9).
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub forebears: Vec<Incarnation>,
     /// Its machine's wall clock (Rule 5).
@@ -120,7 +120,7 @@ impl Misses {
     }
 
     /// Whether it has missed the last, be that counted or not.
-    pub(crate) fn lists(&self, seat: &Seat) -> bool {
+    pub fn lists(&self, seat: &Seat) -> bool {
         self.0.contains_key(&seat.life.incarnation)
     }
 

@@ -55,15 +55,6 @@ pub fn unlisted_voters(all: &[VoterStatus]) -> BTreeSet<u8> {
     known.copied().filter(|&voter| all.iter().all(|it| it.number != voter)).collect()
 }
 
-impl VoterStatus {
-    /// Whether it would be [serving](VoterState::Serving) if the voter with this number were `gone`.
-    pub fn serves_without(&self, gone: u8) -> bool {
-        matches!(self.state, VoterState::Serving | VoterState::CutOff)
-            && self.number != gone
-            && self.missed_by.iter().all(|&it| it == gone)
-    }
-}
-
 /// How far a voter counts.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum VoterState {

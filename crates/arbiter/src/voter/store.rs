@@ -96,7 +96,9 @@ impl Store {
     pub fn roll(&self) -> Roll {
         let voter = &self.state().voter;
         let in_file = voter.directory().into_iter().flatten().map(|it| it.0).collect();
-        Roll { seated: voter.seats().map(|it| it.peer.id.0).collect(), in_file }
+        let misses = voter.misses();
+        let heard = voter.seats().filter(|it| !misses.lists(it)).map(|it| it.peer.id.0).collect();
+        Roll { seated: voter.seats().map(|it| it.peer.id.0).collect(), heard, in_file }
     }
 
     pub fn syncs(&self) -> u64 {

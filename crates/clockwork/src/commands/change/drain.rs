@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use config::Cluster;
+use protocol::change::Change;
 use serde_json::json;
-use server::admin::{self, AdminError, AfterDrain, Lineup};
+use server::admin::{self, AdminError, AfterDrain};
 use tls::Role;
 use types::{Configuration, Incarnation, NodeId, NodeSet, ShardId};
 
 use super::feed::OlderFeed;
-use super::last_router::{expect_routers_reach, wait_for_another_router};
+use super::harm::expect_harmless;
+use super::last_router::wait_for_another_router;
 use super::output_mode::{OutputMode, name_list};
 use super::successor::hand_over;
 use super::wait::Timeout;
@@ -120,36 +122,7 @@ pub fn wait_until_drained(
 
 /// The members among `nodes`, if each of their shards can do without them.
 pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<NodeSet> {
-    let mut members = NodeSet::EMPTY;
-    let mut staying = Vec::new();
-    for configuration in read_configurations(cluster, nodes)? {
-        let lineup = Lineup::recorded(&configuration, cluster.grid);
-        if (lineup.members & nodes).is_empty() {
-            continue;
-        }
-        members = members | lineup.members & nodes;
-        let least = usize::from(configuration.settings.min_copies);
-        let (replicas, without) = (lineup.replicas() - nodes, names(cluster, nodes));
-        let mut asked = (replicas & cluster.grid.with_disks()).iter().filter(|_| cluster.grid.spares > 0);
-        let standbys =
-            asked.find_map(|replica| admin::status(cluster, replica).ok()).map(|it| it.status.standbys);
-        let (copies, shard) =
-            ((lineup.members | standbys.unwrap_or_default()) - nodes, configuration.shard.0);
-        ensure!(
-            !replicas.is_empty(),
-            "without {without}, shard {shard} would have 0 replicas and needs 1; nothing was changed, so bring back another \
-             replica first, or add a replica"
-        );
-        ensure!(
-            copies.len() >= least,
-            "without {without}, shard {shard} would have {} replicas or witnesses and needs {least}; nothing was changed, so \
-             bring back another replica or a spare first, or add one",
-            copies.len()
-        );
-        staying.push(replicas);
-    }
-    expect_routers_reach(cluster, nodes, &staying)?;
-    Ok(members)
+    expect_harmless(cluster, Change::Drain(nodes))
 }
 
 /// Whether `node` is a member that neither the operator nor any other process of its shards hears. A shard that cannot leave it

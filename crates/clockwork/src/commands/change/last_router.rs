@@ -1,10 +1,9 @@
-//! Keeping a drain from cutting gateways off. Routers know nothing of each other, and replicas nothing of who cannot reach them,
-//! so only these checks do that.
+//! Keeping a drain from cutting gateways off. Routers know nothing of each other, so only this check does that.
 
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{bail, ensure};
+use anyhow::bail;
 use config::Cluster;
 use server::admin;
 use types::NodeSet;
@@ -53,21 +52,4 @@ pub fn wait_for_another_router(cluster: &Cluster, leaving: NodeSet) -> anyhow::R
         "without {}, no router would reach every shard; nothing was changed, so bring back another router first",
         names(cluster, leaving & routers)
     )
-}
-
-/// Fails if a router that gateways use reaches none of the replicas that are `staying` in some shard.
-pub fn expect_routers_reach(cluster: &Cluster, leaving: NodeSet, staying: &[NodeSet]) -> anyhow::Result<()> {
-    let routers = (cluster.grid.entry_points() - leaving).filter(|_| !staying.is_empty());
-    for (router, report) in survey(routers, |router| admin::process_status(cluster, router)) {
-        let Some(report) = report.ok().filter(|it| it.is_serving) else { continue };
-        for &replicas in staying {
-            ensure!(
-                !(replicas - report.forwarder.unheard_replicas).is_empty(),
-                "{} does not reach {}; nothing was changed, so first check its cluster file and the network",
-                cluster.grid.name(router),
-                names(cluster, replicas)
-            );
-        }
-    }
-    Ok(())
 }

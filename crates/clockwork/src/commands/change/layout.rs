@@ -3,20 +3,21 @@
 //!
 //! A drain may take minutes, in which somebody may edit the file. So it is read again just before it is written.
 
-use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::thread;
 use std::time::{Duration, SystemTime};
 
 use anyhow::{Context, bail, ensure};
 use config::{Cluster, Draft, NodeConfig, Override, Size};
+use protocol::change::Change::{AddReplicaSet, RemoveReplicaSet};
 use serde_json::json;
-use server::admin::{self, Lineup, Shards};
+use server::admin::{self, Lineup};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role, TrustError};
 use types::{Grid, NodeId, NodeSet, ReplicaId};
 
 use super::drain::{drain, expect_dispensable, is_gone, read_configurations, wait_until_drained};
 use super::feed::OlderFeed;
+use super::harm::expect_harmless;
 use super::output_mode::{OutputMode, name_list};
 use super::successor::{hand_over, is_counted, is_needed_as_copy, is_retired_replica};
 use super::wait::Timeout;
@@ -244,13 +245,7 @@ fn add(
         "give --site if the cluster has sites, and only then"
     );
     let grid = config::grid(replicas + 1, shards, routers.into(), spares.into())?;
-    let children = if spares == 0 { 0 } else { Shards::learn(&before)?.ids().len() - usize::from(shards) };
-    let lacking = spares_lacking(&before, children, grid.replicas.into());
-    ensure!(
-        lacking == 0,
-        "nothing was changed, as each shard that comes from a split needs a spare for its new replica, and must keep its witnesses; \
-         add {lacking} on further machines with `clockwork spares add` first"
-    );
+    expect_harmless(&before, AddReplicaSet)?;
     let added = grid.nodes() - before.grid.nodes();
     let mut draft =
         site.place(added.iter().map(|it| grid.name(it)), with_replicas(file, &before, grid.replicas)?)?;
@@ -267,15 +262,6 @@ fn add(
         )
     })?;
     add_processes(&draft, added, file, output_mode)
-}
-
-/// How many more spares so many `children` need to have this many `replicas`, and to outlast as many failures as before.
-fn spares_lacking(cluster: &Cluster, children: usize, replicas: usize) -> usize {
-    let roomy = cluster.spares.iter().filter(|it| !it.is_witness_only).count();
-    let machines =
-        BTreeSet::from_iter(cluster.grid.spare_ids().iter().map(|it| cluster.place_of(it).machine));
-    let of_a_child = if children == 0 { 0 } else { replicas + usize::from(cluster.settings.min_copies) - 1 };
-    (children * replicas).saturating_sub(roomy).max(of_a_child.saturating_sub(machines.len()))
 }
 
 /// The file is written last, so a command that was interrupted or has failed can be repeated.
@@ -381,19 +367,11 @@ fn remove_by_file(
     Ok(())
 }
 
-/// A witness cannot stand in for a replica that leaves for good, as it has the log only from now on. So the replicas that stay
-/// must be members, or the removed disk would be a copy that nothing replaces. They must be in two sites too, which the file does
-/// not show once a spare has replaced one.
+/// The replicas that stay must be members. They must be in two sites too, which the file does not show once a spare has replaced one.
 fn expect_enough_replicas(cluster: &Cluster, removed: NodeSet) -> anyhow::Result<()> {
+    expect_harmless(cluster, RemoveReplicaSet(removed))?;
     for configuration in read_configurations(cluster, removed)? {
         let lineup = Lineup::recorded(&configuration, cluster.grid);
-        let needed = configuration.settings.min_copies.min(cluster.grid.replicas - 1);
-        ensure!(
-            (lineup.replicas() - removed).len() >= needed.into(),
-            "nothing was removed, as shard {} needs {needed} other replicas and is without {}; run `clockwork wait` first",
-            configuration.shard.0,
-            names(cluster, lineup.roster - lineup.replicas() - removed)
-        );
         let staying = (lineup.replicas() - removed) & cluster.grid.with_disks();
         let risks = cluster.risks_with_replicas(configuration.shard, staying);
         if let Some(risk) = risks.iter().find(|it| it.harm.loses_answers() && !cluster.sites().is_empty()) {

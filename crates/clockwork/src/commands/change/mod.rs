@@ -3,6 +3,7 @@
 
 mod drain;
 mod feed;
+mod harm;
 mod last_router;
 mod layout;
 mod memory;

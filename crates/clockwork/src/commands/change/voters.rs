@@ -3,19 +3,23 @@
 //! A voter that runs has itself named in every record. So adding or replacing one changes only the cluster file, and what needs
 //! care is never to stop a voter that the quorum depends on.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use arbiter::{Arbiter, Ending, VoterState};
 use config::{Cluster, Draft, VoterConfig};
+use protocol::change::Change;
 use serde_json::json;
 use tls::Role;
 
+use super::harm::expect_harmless;
 use super::layout::{NewHost, load_alone, write};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
 use crate::hosts::{addresses_on, first_free_port, for_voter};
+
+const MISSED_WITHIN: Duration = Duration::from_secs(4);
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Command {
@@ -77,6 +81,7 @@ fn replace(name: &str, place: &PlaceArgs) -> anyhow::Result<()> {
     let voter = before.find_voter(Some(name))?;
     let draft = place.draft(&before, voter.number)?;
     draft.check(&place.cluster.path)?;
+    expect_spared(&before, Change::ReplaceVoter(voter.number))?;
     stop(&mut connect(&before)?, voter, place.output_mode)?;
     place.finish(&draft, voter.number)
 }
@@ -90,6 +95,7 @@ fn remove(name: &str, file: &ClusterFile, output_mode: OutputMode) -> anyhow::Re
         "nothing was changed, as this cluster needs {fewest} voters; add another first, or use `clockwork voter replace`"
     );
     Draft::read(&file.path)?.without_node(name).check(&file.path)?;
+    expect_spared(&before, Change::RemoveVoter(voter.number))?;
     let mut arbiter = connect(&before)?;
     stop(&mut arbiter, voter, output_mode)?;
     arbiter.remove_voter(voter.number).with_context(|| format!("{name} is stopped, but was not removed"))?;
@@ -124,23 +130,22 @@ impl PlaceArgs {
     }
 }
 
+/// It takes the voters a few surveys to say that they miss one.
+fn expect_spared(cluster: &Cluster, change: Change) -> anyhow::Result<()> {
+    Timeout::of(MISSED_WITHIN).until(|| expect_harmless(cluster, change).map(drop))
+}
+
 fn connect(cluster: &Cluster) -> anyhow::Result<Arbiter> {
     Ok(arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?))
 }
 
-/// Ends `voter`, unless it is down already. The others that serve must be a majority without it.
+/// Ends `voter`, unless it is down already.
 fn stop(arbiter: &mut Arbiter, voter: &VoterConfig, output_mode: OutputMode) -> anyhow::Result<()> {
     let (name, all) = (&voter.name, arbiter.survey());
     if all.iter().any(|it| it.number == voter.number && it.state == VoterState::Down) {
         output_mode.say(format!("{name} does not answer. See that its old process stays off."));
         return Ok(());
     }
-    let others = all.iter().filter(|it| it.serves_without(voter.number)).count();
-    ensure!(
-        2 * others > all.len(),
-        "nothing was changed, as only {others} of {} voters would serve without {name}; see `clockwork status`",
-        all.len()
-    );
     arbiter.stop_voter(voter.number, Ending::Exit)?;
     output_mode.say(format!("Stopped {name}."));
     Ok(())
