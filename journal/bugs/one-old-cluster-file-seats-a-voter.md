@@ -1,6 +1,6 @@
 # One old cluster file gave a removed or replaced voter a seat
 
-Severity: false all-clear, then a stall. Status: fixed in part. Date: 2027-01-09.
+Severity: false all-clear, then a stall. Status: fixed. Date: 2027-01-09.
 
 An independent test of the operator's commands found two cases, which 0.3 has too.
 
@@ -19,5 +19,6 @@ The change only decides when a voter asks for a change of seats. The changes the
 
 **Cost.** None on a request's path. An added voter joins only once most of the others have the new file.
 
-**What is left.** Until most voters have the new file, a removed voter that starts again has a seat, and `status` with the new file does not show it. Once its host is off, one more failure stops payments.
-`found/removed_voter_has_a_seat_that_status_hides.py` shows that, and is expected to fail.
+**The hidden seat.** Until most voters have the new file, a removed voter that starts again has a seat. `status` and `wait` looked only at the voters of the operator's file, and found nothing wrong.
+Each voter now says who has a seat, and who is in its file. `status` names a voter that has a seat or would get one, `wait` does not end meanwhile, and the commands that stop a voter count it.
+The tests are `a_removal_has_not_ended_until_the_voters_have_the_new_file` and `found/removed_voter_has_a_seat_that_status_hides.py`.
