@@ -12,7 +12,7 @@ use std::time::Duration;
 use config::{Cluster, VoterConfig};
 use net::since_boot;
 use register::{Chain, ChainState, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, Incarnation, MachineTime, Moment, ReplicaId, VersionState, VoterClock};
+use types::{Configuration, MachineTime, Moment, ReplicaId, VersionState, VoterClock};
 
 use super::log::Log;
 use crate::ArbiterError;
@@ -224,7 +224,7 @@ mod tests {
     use config::{Address, Draft};
     use register::{Ask, Ballot, Tag};
     use tempfile::TempDir;
-    use types::{Grid, ShardId};
+    use types::{Grid, Incarnation, ShardId};
 
     use super::*;
 
