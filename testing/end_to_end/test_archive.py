@@ -74,6 +74,16 @@ def test_nothing_counts_as_reversed_while_some_of_its_money_stands(cluster, curl
         assert found["reversals"] and not found["reversed"] and not archive.authorization(int(card), id).reversed
 
 
+def test_a_hold_counts_as_reversed_whether_or_not_its_increase_was_reversed_first(cluster, curl, card):
+    for first in 0, 1:
+        curl.decide("POST", card, "/holds", {"amount": 100}, hold := new_key())
+        curl.decide("POST", card, f"/holds/{hold}/increases", {"amount": 50}, increase := new_key())
+        for id in [increase, hold][first:]:
+            curl.decide("POST", card, "/reversals", {"id": id})
+        cluster.run("archive --until-now")
+        assert clockwork.Archive(cluster.folder / "archive").authorization(int(card), UUID(hold)).reversed
+
+
 def test_transactions_come_in_pages_and_by_time_with_arrears_and_authors(cluster, curl, card):
     for amount in range(1, 10):
         curl.decide("POST", card, "/authorizations", {"amount": amount})

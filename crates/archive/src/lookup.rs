@@ -59,6 +59,8 @@ pub struct History {
 impl History {
     /// The part of a [record](View::records) that has this very `id`.
     pub fn of(id: RequestId, mut record: Vec<Change>, coverage: Coverage) -> Self {
+        // An increase's reversal names no hold, so it is not in that one's record. Whatever is left of an increase ends with its hold.
+        record.retain(|change| change.id == id || change.kind != Kind::INCREASE_HOLD);
         let sum = |of: fn(&Change) -> i64| record.iter().map(|change| i128::from(of(change))).sum::<i128>();
         let posted = sum(|it| it.posted_change);
         let held = posted - sum(|it| it.available_change) + sum(|it| it.arrears_change);
