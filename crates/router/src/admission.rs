@@ -28,6 +28,8 @@ pub struct Intake<'a, Q> {
     ledger_millis: u64,
     /// Those of the version in use, once that is known.
     rules: Option<RulesVersion>,
+    /// Later ones may be in use.
+    doubts_rules: bool,
     /// `None` unless the node serves.
     shard_map: Option<ShardMap>,
 }
@@ -43,6 +45,7 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
+            doubts_rules: shared.is_version_in_doubt(),
             rules: shared.version_in_use().map(Version::rules),
         }
     }
@@ -184,7 +187,7 @@ impl Admission {
         let shard_map = intake.shard_map.as_ref().ok_or(Outcome::UNAVAILABLE)?;
         if request.is_admissible_under(intake.rules.unwrap_or(RulesVersion::FIRST)) {
             Ok(shard_map.shard_for(request.account))
-        } else if intake.rules.is_none() && request.is_admissible_under(RulesVersion::CURRENT) {
+        } else if intake.doubts_rules && request.is_admissible_under(RulesVersion::CURRENT) {
             Err(Outcome::UNAVAILABLE)
         } else {
             Err(Outcome::INVALID)

@@ -172,7 +172,10 @@ impl Driver {
         if self.process.replica().is_some_and(Node::is_losing_member) {
             self.outside.router.expect_surge();
         }
+        // In this order, the doubt ends only once the router has the version that ended it.
+        let is_in_doubt = crate::versions::is_in_doubt();
         self.process.inform(self.outside.router.controller(), net::versions::in_use());
+        self.outside.router.controller().doubt_version(is_in_doubt);
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
             self.outside.report_reader.post(self.report(now));

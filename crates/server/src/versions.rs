@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{fs, thread};
 
 use config::Cluster;
@@ -25,12 +25,30 @@ const COPY_OF_MARK: &str = "version-copy";
 
 /// How often a router or an edge greets one node. The nodes must not forget an edge if one greeting fails.
 const GREET_EVERY: Duration = Duration::from_secs(2);
-/// The same until it has learned the version in use, without which a router admits only what every version has.
+/// The same until it has learned the version in use, without which a router admits only what every version has, and
+/// after a greeting has failed during an upgrade.
 const GREET_AT_FIRST_EVERY: Duration = Duration::from_millis(250);
+/// For this long after a greeting, a router may say that the upgrade is not finalized. So finalizing waits this long for a router
+/// that it cannot reach.
+pub const GREETING_LASTS: Duration = Duration::from_secs(4);
 /// How long a greeting may take.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 /// So many are greeted at once by a program that starts, as some may be down.
 const GREETED_AT_START: usize = 3;
+
+/// When a router or an edge began its last greeting that told it a version, or else its first.
+static GREETED: Mutex<Option<Instant>> = Mutex::new(None);
+
+/// Whether the upgrade may have been finalized since a greeting that is over `span` old.
+fn has_no_news_for(span: Duration) -> bool {
+    net::versions::in_use() < Some(Version::CURRENT)
+        && GREETED.lock().expect("a panic stops the process").is_some_and(|it| it.elapsed() > span)
+}
+
+/// Whether finalizing may have ended without this router.
+pub(crate) fn is_in_doubt() -> bool {
+    has_no_news_for(GREETING_LASTS)
+}
 
 /// Fails if this program cannot work in the folder of `me`, or in its cluster. It comes before anything is written.
 pub(crate) fn check_at_start(
@@ -95,7 +113,8 @@ pub(crate) fn start_watch(cluster: Cluster, credentials: Credentials, inbox: Inb
 pub fn watch_version(cluster: &Cluster, credentials: &Credentials) -> WrongRelease {
     let mut follower = cluster.follow();
     loop {
-        thread::sleep(if net::versions::in_use().is_some() { GREET_EVERY } else { GREET_AT_FIRST_EVERY });
+        let knows = net::versions::in_use().is_some() && !has_no_news_for(GREET_EVERY);
+        thread::sleep(if knows { GREET_EVERY } else { GREET_AT_FIRST_EVERY });
         if let Err(why) = greet_some(1, follower.look(), credentials) {
             return why;
         }
@@ -118,7 +137,10 @@ fn greet_some(count: usize, cluster: &Cluster, credentials: &Credentials) -> Res
                 Connection::greeting_of(address.resolve().ok()?, &identity, terms, &credentials).ok()?.in_use
             }
         });
+    let (began, told) = (Instant::now(), net::first_answer(greetings, GREETING_TIMEOUT));
     // A node that has been away may tell of an earlier version than is known.
-    let in_use = net::first_answer(greetings, GREETING_TIMEOUT).max(net::versions::in_use());
-    in_use.map_or(Ok(()), net::versions::take_up)
+    told.max(net::versions::in_use()).map_or(Ok(()), net::versions::take_up)?;
+    let mut greeted = GREETED.lock().expect("a panic stops the process");
+    *greeted = greeted.filter(|_| told.is_none()).or(Some(began));
+    Ok(())
 }

@@ -156,3 +156,18 @@ fn beyond_the_budget_for_buffers_the_holder_who_has_most_loses_connections() {
     assert!((2..=16).contains(&sessions.shared.stats().connections), "each has 256 KiB unread");
     assert_eq!(Rc::strong_count(&modest), 2);
 }
+
+#[test]
+fn a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyond_doubt() {
+    let (mut sessions, mut message) = (sessions(ConnectionLimits::default()), Outbox::default());
+    message.push(Tag(0), &types::Resolving::list(0).request(AccountId(1), RequestId(1), &mut Vec::new()));
+    let _gateway = connect(&mut sessions, "issuer", message.unsent());
+    let shared = Arc::clone(&sessions.shared);
+    shared.beat(Moment(0), Duration::ZERO, Some(types::ShardMap::new(types::HashKey::NONE, 1)));
+    shared.raise_version_in_use(types::Version::PREVIOUS);
+    for (is_in_doubt, so_far) in [(false, (1, 0)), (true, (1, 1)), (false, (2, 1))] {
+        shared.doubt_version(is_in_doubt);
+        sessions.advance(Moment(0), &mut Nothing, &mut Nothing);
+        assert_eq!((shared.stats().invalid, shared.stats().unavailable), so_far);
+    }
+}
