@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Rejected.** A least amount in the event would need a new field in records, feeds and late requests, and would wait for finalizing. Reading the balance first would race with other payments.
 
-**Cost.** Such a decline takes two requests. Its step counts as reversed, so if the network approves it in our place, only its row posts it.
+**Cost.** Such a decline takes two requests. Its step counts as reversed, so if the network approves it in our place, only its row posts it. That was [a bug of its own](advice-after-a-partial-approval-of-nothing.md), whose fix has replaced this one.
 
 **Test.** `test_a_partial_approval_of_less_than_the_merchants_minor_unit_is_a_decline`. On real processes: `testing/regressions/found/partial_approval_of_nothing_debits_the_cardholder.py`.

@@ -200,6 +200,13 @@ def test_a_partial_approval_of_less_than_the_merchants_minor_unit_is_a_decline(c
     assert (line.codes(sale, again("0201", sale)), books(curl, card)) == (["51", "51"], (0, 0))
 
 
+@pytest.mark.parametrize("request_kind, advice_kind, taken", [("0200", "0220", (200_000, 0)), ("0100", "0120", (0, 200_000))])
+def test_the_network_may_approve_what_was_declined_for_want_of_a_minor_unit(curl, line, card, request_kind, advice_kind, taken):
+    price = {"f49": "840", "f6": f"{200_000:012}", "f51": "978"}
+    sale = message(request_kind, card, 10, f60="PARTIAL", **price)
+    assert (line.codes(sale, about(advice_kind, sale, f39="00", **price), sale), books(curl, card)) == (["51", "00", "51"], taken)
+
+
 def test_an_amount_without_a_currency_of_its_own_is_not_taken_for_the_billing_amount(curl, line, card):
     assert (line.codes(message("0200", card, 2_000, f49=None, f51="978")), books(curl, card)) == (["30"], (0, 0))
 

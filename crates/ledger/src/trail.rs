@@ -241,8 +241,12 @@ impl Trail {
     /// The request without its wrappings, and its change as far as the answer tells it.
     fn annotated<'a>(&self, request: Request<'a>, answer: &Answer) -> Option<(Request<'a>, Change)> {
         let Unwrapped { request, annotations, .. } = request.unwrapped()?;
-        let annotations =
-            EncodedAnnotations::new(&Annotations { is_row: false, is_vouched: false, ..annotations });
+        let annotations = EncodedAnnotations::new(&Annotations {
+            is_row: false,
+            is_vouched: false,
+            least_part: 0,
+            ..annotations
+        });
         Some((request, Change { annotations, ..self.authorization(&request, answer) }))
     }
 

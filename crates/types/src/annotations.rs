@@ -67,6 +67,8 @@ pub struct Annotations<'a> {
     pub is_row: bool,
     /// Whether a person has seen that nothing has posted that row, so that its hold need not be open and uncaptured. Nor has the feed this.
     pub is_vouched: bool,
+    /// An event that may be approved in part is declined unless it gets at least this much. Nor has the feed this.
+    pub least_part: u64,
 }
 
 const NUMBERS: usize = 2;
@@ -77,6 +79,7 @@ const IS_ROW: u16 = 1 << 10;
 const IS_VOUCHED: u16 = 1 << 12;
 const HAS_CARD: u16 = 1 << 13;
 const HAS_MERCHANT_NAME: u16 = 1 << 14;
+const HAS_LEAST_PART: u16 = 1 << 15;
 const CARD_IS_BLOCKED: u8 = 1 << (NUMBERS + MOST_TEXT_BYTES.len());
 const RETRY_ONLY: u8 = CARD_IS_BLOCKED << 1;
 const WRONG: Malformed = Malformed("a request's annotations make no sense");
@@ -145,6 +148,7 @@ impl<'a> Annotations<'a> {
         let flags = (IS_REPEAT * u16::from(self.is_repeat))
             | (IS_ROW * u16::from(self.is_row))
             | (IS_VOUCHED * u16::from(self.is_vouched))
+            | (HAS_LEAST_PART * u16::from(self.least_part > 0))
             | (HAS_CARD * u16::from(self.card.is_some()))
             | (HAS_MERCHANT_NAME * u16::from(!self.merchant_name.is_empty()));
         let currency = self.currency.map_or(0, Currency::code) | flags;
@@ -164,6 +168,9 @@ impl<'a> Annotations<'a> {
         if !self.merchant_name.is_empty() {
             put_text(self.merchant_name, out);
         }
+        if self.least_part > 0 {
+            out.extend(self.least_part.to_le_bytes());
+        }
     }
 
     /// Takes what `encode` wrote.
@@ -171,7 +178,8 @@ impl<'a> Annotations<'a> {
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, Malformed> {
         let present = reader.u8()?;
         let code = (present & 1 == 1).then(|| reader.u16()).transpose()?;
-        let flags = code.unwrap_or(0) & (IS_REPEAT | IS_ROW | IS_VOUCHED | HAS_CARD | HAS_MERCHANT_NAME);
+        let flags = code.unwrap_or(0)
+            & (IS_REPEAT | IS_ROW | IS_VOUCHED | HAS_CARD | HAS_MERCHANT_NAME | HAS_LEAST_PART);
         let code = code.map(|code| code & !flags).filter(|&code| code != 0 || flags == 0);
         let currency = code.map(|code| Currency::new(code).ok_or(WRONG)).transpose()?;
         let category = (present >> 1 & 1 == 1).then(|| reader.u16()).transpose()?;
@@ -181,6 +189,11 @@ impl<'a> Annotations<'a> {
         }
         let card = (flags & HAS_CARD != 0).then(|| reader.u128().map(CardId)).transpose()?;
         let merchant_name = if flags & HAS_MERCHANT_NAME == 0 { "" } else { take_text(reader)? };
+        // Earlier releases refuse the bit, so it may not stand for nothing.
+        let least_part = match (flags & HAS_LEAST_PART != 0).then(|| reader.u64()).transpose()? {
+            Some(0) => return Err(WRONG),
+            least => least.unwrap_or(0),
+        };
         let [retrieval_number, merchant, on_behalf_of, author] = texts;
         let (is_card_blocked, is_retry_only) = (present & CARD_IS_BLOCKED != 0, present & RETRY_ONLY != 0);
         let annotations = Self {
@@ -197,6 +210,7 @@ impl<'a> Annotations<'a> {
             is_repeat: flags & IS_REPEAT != 0,
             is_row: flags & IS_ROW != 0,
             is_vouched: flags & IS_VOUCHED != 0,
+            least_part,
         };
         if annotations.is_valid() { Ok(annotations) } else { Err(WRONG) }
     }

@@ -45,6 +45,12 @@ impl<'a> Request<'a> {
         match Event::parse(&request) {
             _ if !rules.has_kind(request.kind) => false,
             _ if annotations.has_description() && !may_be_described => false,
+            event
+                if annotations.least_part > 0
+                    && (rules < RulesVersion::CHECKED || event.is_none_or(|it| !it.up_to)) =>
+            {
+                false
+            }
             Some(_) if request.payload.len() > Event::BYTES && rules < RulesVersion::CHECKED => false,
             Some(event) => annotations.currency.is_some() || !event.needs_currency(),
             None => request.is_valid_unwrapped(rules),
@@ -134,6 +140,23 @@ mod tests {
             assert_eq!(logged(odd, "till", RulesVersion::FIRST), None);
             assert!(logged(odd, "till", RulesVersion::SPLITS).is_some());
         }
+    }
+
+    #[test]
+    fn a_least_part_needs_rules_9_and_an_event_that_may_be_approved_in_part() {
+        let least =
+            Annotations { currency: crate::Currency::new(978), least_part: 3, ..Annotations::default() };
+        let is_logged = |request: Request, rules| {
+            let logged = logged(request.annotate(&least, &mut Vec::new()), "till", rules);
+            logged.map(|(kind, payload)| self::request(kind, &payload).split().unwrap().1.least_part)
+                == Some(3)
+        };
+        let event = |up_to, rules| {
+            let event = Event { up_to, ..Event::new(Step::P01, EventClass::Request, 5) };
+            is_logged(event.request(AccountId(1), RequestId::new(1, 0), &mut [0; _]), rules)
+        };
+        assert!(event(true, RulesVersion::CHECKED) && !event(true, RulesVersion::SPLITS));
+        assert!(!event(false, RulesVersion::CHECKED) && !is_logged(request(1, &[]), RulesVersion::CHECKED));
     }
 
     #[test]

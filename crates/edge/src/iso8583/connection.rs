@@ -9,9 +9,12 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt, BufReader};
 use tokio::sync::mpsc::{Receiver, Sender, channel};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
-use types::{AccountId, CardId, Currency, Event, EventClass, Exception, Kind, LinkedCard};
+use types::{
+    AccountId, Annotations, CardId, Currency, EncodedAnnotations, Event, EventClass, Exception, Kind,
+    LinkedCard,
+};
 
-use super::{Deed, Ending, Handling, Message, Task, receive};
+use super::{Deed, Draft, Ending, Handling, Message, Task, receive};
 use crate::caller::Caller;
 use crate::closing::Closing;
 use crate::share::Charge;
@@ -76,10 +79,7 @@ async fn read_requests(
             Handling::Ask(task, draft) => {
                 let caller = caller.clone();
                 tokio::spawn(async move {
-                    let mut ending = perform(&task, &caller).await;
-                    if draft.approves_nothing(&ending) {
-                        ending = decline_after_all(task, &caller).await;
-                    }
+                    let ending = decide(task, &draft, &caller).await;
                     respond(draft.complete(&ending));
                 });
             }
@@ -98,6 +98,16 @@ async fn read_requests(
         bytes.shrink_to(KEPT_BYTES);
     }
     Ok(())
+}
+
+/// Until an upgrade is finalized, the ledger takes no least part, and so may approve less than the merchant's minor unit.
+async fn decide(mut task: Task, draft: &Draft, caller: &Caller) -> Ending {
+    let mut ending = perform(&task, caller).await;
+    if ending.reply.outcome() == Outcome::INVALID && task.annotations.get().least_part > 0 {
+        task.annotations = EncodedAnnotations::new(&Annotations { least_part: 0, ..task.annotations.get() });
+        ending = perform(&task, caller).await;
+    }
+    if draft.approves_nothing(&ending) { decline_after_all(task, caller).await } else { ending }
 }
 
 /// Finds the card's account, and makes the task's request on it.
@@ -135,12 +145,16 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
 
 /// Takes back a partial approval of less than the merchant's minor unit, which no merchant would clear or reverse. Until that is
 /// decided, the request is in doubt.
+///
+/// It uses the advice of a decline, so that the network's advice of an approval becomes an exception. A reversal would void that unseen.
 async fn decline_after_all(task: Task, caller: &Caller) -> Ending {
     let Deed::Apply(request) = task.deed else { unreachable!("only an event is approved in part") };
-    let deed = Deed::Apply(Event::new(request.step, EventClass::Reversal, 0));
+    let deed =
+        Deed::Apply(Event { digest: request.digest, ..Event::new(request.step, EventClass::Advice, 0) });
     let mut ending = perform(&Task { deed, ..task }, caller).await;
     match &mut ending.reply {
         Reply::Decided(decision) => decision.outcome = Outcome::INSUFFICIENT_FUNDS,
+        Reply::Refused(Outcome::ID_CONFLICT | Outcome::RESOLVED) => {}
         undecided => *undecided = Reply::Unknown,
     }
     ending

@@ -8,7 +8,7 @@ use types::{Annotations, EncodedAnnotations, Event, EventClass, Exception, Outco
 use super::allowed::{Purpose, Stage, Transaction, VERIFICATION, is_partial};
 use super::field::Field;
 use super::message::{Flaw, Message, MessageType, number};
-use super::price::{Price, Replacement, billing_currency, refuse_fees};
+use super::price::{Price, Replacement, any_amount, billing_currency, refuse_fees};
 use super::task::{Deed, Task};
 
 /// Why a message is not applied.
@@ -58,7 +58,9 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
         }
         (purchase, Deed::Apply(event))
     };
-    let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(message) });
+    let may_be_less = matches!(deed, Deed::Apply(Event { up_to: true, .. }));
+    let least_part = if may_be_less { Price::of(message)?.least_part() } else { 0 };
+    let annotations = EncodedAnnotations::new(&Annotations { currency, least_part, ..reference(message) });
     Ok(Some(Task { card: Some(card), purchase, deed, annotations }))
 }
 
@@ -83,25 +85,39 @@ pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option
     let named = life_cycle(shown).ok();
     let (purchase, step) = named.unwrap_or((RequestId::default(), usual_step));
     let read = Purpose::of(shown).and_then(|purpose| event(shown, purpose, step)).ok();
-    let (currency, amount) =
-        (billing_currency(shown).ok().flatten(), shown.number(Field::AMOUNT).unwrap_or(0));
+    let (amount, currency) = match read {
+        Some(_) => (shown.number(Field::AMOUNT).unwrap_or(0), billing_currency(shown).ok().flatten()),
+        None => any_amount(shown),
+    };
+    let is_refund = shown.get(Field::PROCESSING_CODE).is_some_and(|code| code.starts_with(b"20"));
     let lacks_only_its_id = named.is_none() && read.is_some() && currency.is_some();
     let trace = shown.number(Field::TRACE).map(|trace| format!(" with trace number {trace:06}")).ok();
     let time = shown.number(Field::SENT_AT).ok().filter(|_| named.is_none());
+    let details = details(shown).filter(|_| named.is_none() && time.unwrap_or(0) == 0);
     let time = time.map(|time| format!(", sent at {time:010}"));
     // A reversal's event has neither its amount nor a digest of its terminal, and its ID would have stood for those.
     let origin = read.filter(|it| it.class == EventClass::Reversal && named.is_none());
     let origin = origin.map(|_| format!(", of {amount}, from {:016x}", digest(shown)));
-    let name = String::from_iter([trace, time, origin].into_iter().flatten());
+    let name = String::from_iter([trace, time, details, origin].into_iter().flatten());
     let digest = garbled.map_or_else(|| digest(shown), |bytes| SECRET.hash_one(bytes));
     let exception = Exception {
-        event: read.unwrap_or(Event { digest, ..Event::new(step, class, amount.cast_signed()) }),
+        event: read.unwrap_or(Event { is_refund, digest, ..Event::new(step, class, amount.cast_signed()) }),
         reason: if lacks_only_its_id { Outcome::NO_PURCHASE_ID } else { Outcome::UNREADABLE },
         card: None,
         note: format!("{:04}{name}: {objection}", message_type.0),
     };
     let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(shown) });
     Some(Task { card: card(message).ok(), purchase, deed: Deed::Report(exception), annotations })
+}
+
+/// What tells a message that has neither an ID nor a time of sending from another with its trace number: the local time and date,
+/// the retrieval number, the approval code and the original's data.
+fn details(message: &Message) -> Option<String> {
+    let fields = [12, 13, 37, 38, 90].map(|field| message.get(Field(field)).unwrap_or_default().trim_ascii());
+    fields
+        .iter()
+        .any(|it| !it.is_empty())
+        .then(|| format!(", details {:012x}", Event::digest_of(&fields) >> 16))
 }
 
 /// Field 62: the purchase's ID in 32 hexadecimal digits, and the step.

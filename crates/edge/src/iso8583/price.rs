@@ -65,6 +65,11 @@ impl Price {
         (approved < self.billed).then_some((amount as u64, approved))
     }
 
+    /// What the merchant's minor unit costs the cardholder, or 0 if that is no more than one of the cardholder's.
+    pub(super) fn least_part(self) -> u64 {
+        if self.billed > self.amount { self.billed.div_ceil(self.amount) } else { 0 }
+    }
+
     pub(super) fn amount(self) -> u64 {
         self.amount
     }
@@ -108,6 +113,15 @@ pub(super) fn billing_currency(message: &Message) -> Result<Option<Currency>, Ob
     let currency =
         |field| Currency::new(message.number(field)? as u16).ok_or(Objection::Field(field, "no currency"));
     named.map(currency).transpose()
+}
+
+/// An amount of a message that has no [`Price`], with the currency that it is in. The cardholder's comes first.
+pub(super) fn any_amount(message: &Message) -> (u64, Option<Currency>) {
+    let currency = |field| Currency::new(message.number(field).ok()? as u16);
+    match (message.number(Field::BILLING_AMOUNT), currency(Field::BILLING_CURRENCY)) {
+        (Ok(billed @ 1..), named @ Some(_)) => (billed, named),
+        _ => (message.number(Field::AMOUNT).unwrap_or(0), currency(Field::CURRENCY)),
+    }
 }
 
 /// Field 95: what a partial reversal leaves standing.

@@ -165,6 +165,28 @@ fn an_advice_that_is_not_understood_is_shown_to_a_person_without_any_field_that_
 }
 
 #[test]
+fn advices_without_an_id_or_a_time_of_sending_are_told_apart_by_their_details() {
+    for message_type in [220, 420] {
+        let note =
+            |message_type, detail| reported(&encoded(message_type, "P01", &[(62, ABSENT), detail])).1.note;
+        let details = [(12, "071500"), (12, "072200"), (13, "0104"), (37, "000000000001"), (38, "123456")];
+        let notes = std::collections::BTreeSet::from(details.map(|it| note(message_type, it)));
+        assert!(notes.len() == details.len() && notes.contains(&note(message_type + 1, details[0])));
+    }
+}
+
+#[test]
+fn an_unreadable_advice_is_shown_with_its_amounts_own_currency_and_its_direction() {
+    let shown = |more: &[(u8, &str)]| {
+        let (task, it) = reported(&encoded(220, "P01", &[&[(54, "0040978C000000000500")], more].concat()));
+        (it.event.amount, task.annotations.get().currency.unwrap().code(), it.event.is_refund)
+    };
+    assert_eq!(shown(&FOREIGN), (1_250, 978, false));
+    assert_eq!(shown(&[&FOREIGN[..], &[(6, ABSENT)]].concat()), (2_000, 392, false));
+    assert_eq!(shown(&[REFUND]), (1_250, 978, true));
+}
+
+#[test]
 fn the_cardholder_pays_the_billing_amount_and_the_fees() {
     let price = |more: &[(u8, &str)]| {
         let Event { amount, fee, .. } = event(200, "P01", &[&FOREIGN, more].concat());

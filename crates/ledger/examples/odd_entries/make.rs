@@ -153,6 +153,7 @@ impl Maker {
             is_retry_only: self.one_in(60),
             is_row: self.one_in(10),
             is_vouched: self.one_in(5),
+            least_part: 0,
             ..Annotations::default()
         };
         let [first, second] = &mut [Vec::new(), Vec::new()];

@@ -15,11 +15,12 @@ impl LiveAccount<'_> {
         id: RequestId,
         record: &Record,
         event: Event,
+        least_part: u64,
     ) -> Result<(Outcome, Fact), Outcome> {
         let taken = if record.facts().plain.is_some() {
             self.clear_plain_hold(id, record, event)
         } else {
-            self.move_by(id, record, event)
+            self.move_by(id, record, event, least_part)
         };
         match (taken, event.class) {
             (Err(decline), EventClass::Request) => Ok((decline, Fact::of(event))),
@@ -60,7 +61,13 @@ impl LiveAccount<'_> {
         }
     }
 
-    fn move_by(&mut self, id: RequestId, record: &Record, event: Event) -> Result<(Outcome, Fact), Outcome> {
+    fn move_by(
+        &mut self,
+        id: RequestId,
+        record: &Record,
+        event: Event,
+        least_part: u64,
+    ) -> Result<(Outcome, Fact), Outcome> {
         let open = self.annexes.hold(self.account, id);
         let hold = open.unwrap_or(Hold {
             is_refund: event.is_refund,
@@ -73,7 +80,7 @@ impl LiveAccount<'_> {
         let now = HoldNow { held: hold.remaining, is_expired, has_room: room.is_ok() };
         let mut fact = Fact::of(event);
         if event.class == EventClass::Request {
-            fact.approved = self.approve(record, event, now)?;
+            fact.approved = self.approve(record, event, now, least_part)?;
             room.or_else(|decline| if event.step.is_presentment() { Ok(()) } else { Err(decline) })?;
         }
         let movement = record.movement(fact, now);
@@ -99,7 +106,13 @@ impl LiveAccount<'_> {
     }
 
     /// How much of a request is approved. What its purchase's hold covers was approved before, and meets no control again.
-    fn approve(&self, record: &Record, request: Event, now: HoldNow) -> Result<u64, Outcome> {
+    fn approve(
+        &self,
+        record: &Record,
+        request: Event,
+        now: HoldNow,
+        least_part: u64,
+    ) -> Result<u64, Outcome> {
         let (asked, is_presentment) = (request.amount.cast_unsigned(), request.step.is_presentment());
         if request.is_refund {
             return if self.account.is_closed() && !is_presentment {
@@ -114,7 +127,8 @@ impl LiveAccount<'_> {
         if most == 0 && is_presentment {
             return Ok(asked);
         }
-        let least = if request.up_to { most.saturating_sub(asked - 1) } else { most };
+        let least =
+            if request.up_to { most.saturating_sub(asked - least_part.clamp(1, asked)) } else { most };
         let granted = self.approvable(least, most, within_range(whole.totals().0))?;
         Ok(asked - (most - granted))
     }

@@ -209,6 +209,6 @@ fn reverse_presentment(
     let given_back = record.standing(Step::P01) - after.standing(Step::P01) + i128::from(released);
     let given_back =
         u64::try_from(given_back).ok().filter(|&it| it > 0).ok_or(Outcome::NOTHING_TO_REVERSE)?;
-    live.take_event(id, record, event).or(Err(Outcome::OVERFLOW))?;
+    live.take_event(id, record, event, 0).or(Err(Outcome::OVERFLOW))?;
     Ok(given_back)
 }

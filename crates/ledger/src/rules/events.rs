@@ -56,7 +56,7 @@ impl State {
         let decline = self.check_event(valid, &event, row, admission)?;
         let answer = self.file_event(valid, row, event, |live| match decline {
             Some(decline) => Ok((decline, Fact::of(event))),
-            None => (live.take_event(id, &record, event))
+            None => (live.take_event(id, &record, event, valid.least_part))
                 .map(|(outcome, fact)| (outcome, Fact { former_digest: sent.former_digest, ..fact })),
         })?;
         purchase.add(self.as_answer(&answer, id));

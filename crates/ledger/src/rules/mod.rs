@@ -113,6 +113,7 @@ struct Valid<'a> {
     is_retry_only: bool,
     is_row: bool,
     is_vouched: bool,
+    least_part: u64,
     /// Whether it carries out a person's choice.
     is_remedy: bool,
     /// The name in its sender's certificate, if it records one.
@@ -495,6 +496,7 @@ impl State {
             is_retry_only,
             is_row,
             is_vouched,
+            least_part: annotations.least_part,
             is_remedy: false,
             author,
             late,

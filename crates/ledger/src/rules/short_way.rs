@@ -80,7 +80,11 @@ impl State {
         let of_kind = |kind| Command { request: Request { kind, ..request }, ..*command };
         match kind {
             _ if !request.is_valid_under(self.rules) => None,
-            _ if annotations.has_description() && !command.request.is_valid_under(self.rules) => None,
+            _ if (annotations.has_description() || annotations.least_part > 0)
+                && !command.request.is_valid_under(self.rules) =>
+            {
+                None
+            }
             Kind::OPEN => self.decide_shortly(&of_kind(Kind::OPEN), annotations, framed, now_millis),
             _ => self.decide_shortly(&of_kind(Kind::AUTHORIZE), annotations, framed, now_millis),
         }

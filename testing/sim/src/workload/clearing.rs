@@ -93,6 +93,7 @@ impl Ask {
             is_repeat: false,
             is_row: false,
             is_vouched: false,
+            least_part: 0,
             currency: Currency::new([0, 978, 978, 978, 840][dice as usize % 5]),
             category: Some(dice as u16),
             retrieval_number: &format!("{:012}", self.id.0 % 1_000_000_000_000),
