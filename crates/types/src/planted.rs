@@ -413,6 +413,8 @@ pub enum Bug {
     AdmissionEndsRecovery,
     /// A joiner that has the log and fetches the older feed counts as making no progress.
     FeedIsNoProgress,
+    /// A replica that has lost its place fetches nothing from a witness, even if no other replica is left.
+    DisplacedIgnoresWitness,
     /// The operator cannot give up a witness that has only a closed stretch.
     ClosedStretchIsNeverGivenUp,
     /// The successor of a replica that is moved is ready before it has the older feed.

@@ -292,8 +292,8 @@ impl Node {
             has_read_arbiter: self.arbiter_client.has_seen_configuration(),
             standing,
             stuck: self.reconfiguration.stuck(),
-            // One that has lost its place fetches nothing, so an operator would wait for it for ever.
-            is_behind_witness: self.is_behind_witness() && !self.is_displaced(),
+            // An operator would wait for ever for one that fetches nothing.
+            is_behind_witness: self.is_behind_witness() && !self.has_left_the_log(),
             host: Some(self.cx.config.place.host),
             log_from: Some(self.report.log_from),
         }

@@ -459,7 +459,7 @@ impl Node {
     /// Takes entries as far along as they can go: from the links or a source, into the log, to their commit.
     /// Returns whether time ran out before all were in the log.
     fn move_entries(&mut self, has_time: impl FnMut() -> bool) -> bool {
-        if self.is_displaced() {
+        if self.has_left_the_log() {
             // With no source it goes back to its own files, from which it may yet make a lost part of the feed.
             if let (ShardState::Empty(rebuild), Some(configuration)) =
                 (&mut self.shard_state, &self.configuration)

@@ -240,6 +240,17 @@ impl Node {
         !(self.sources().nodes.witnesses() & self.shard_peers_such_that(goes_on)).is_empty()
     }
 
+    /// Whether it fetches no entries, as it has lost its place. But if the shard has stopped without a replica, its state may be the last,
+    /// and an accepted loss would go on from its log. So it then takes what a witness has.
+    pub(super) fn has_left_the_log(&self) -> bool {
+        let may_be_last = || {
+            self.member_sources().replicas().is_empty()
+                && self.shard_peers_such_that(|it| it.standing == Standing::Open).is_empty()
+                && !Bug::DisplacedIgnoresWitness.is_planted()
+        };
+        self.is_displaced() && !(may_be_last() && self.is_behind_witness())
+    }
+
     /// A member's disk that is short of the last cut was rolled back. Brought up to the cut, it would pass for good
     /// in a cold start (Rule 10), so it waits for the next epoch. Only the arbiter knows which cut is the last.
     fn may_be_too_old(&self, copy: &LocalCopy) -> bool {
