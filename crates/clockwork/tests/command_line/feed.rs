@@ -354,6 +354,18 @@ fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
 }
 
 #[test]
+fn a_wait_gives_up_while_the_nodes_read_a_long_feed() {
+    let (harness, _node) = with_the_feed_on_one_disk(Layout::small(PAIR));
+    harness.run("wait --seconds 60 --lose-older-feed").exits(0);
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.path().join("slower.toml"), format!("copy_bytes_per_s = \"4KiB\"\n{file}")).unwrap();
+    eventually("the wait to give up", || {
+        let ran = harness.run("wait --cluster slower.toml --seconds 1").exits(1);
+        ran.stderr.contains("still reading their feed").then_some(())
+    });
+}
+
+#[test]
 fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "2MiB").set("log_bytes", "1MiB");
     let mut harness = Harness::started(&layout.set("replace_after_millis", 5_000));

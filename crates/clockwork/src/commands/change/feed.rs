@@ -184,7 +184,10 @@ impl OlderFeed {
         };
         let mut scrubbed = NodeSet::EMPTY;
         timeout.until(|| {
-            let survey = FeedSurvey::take(cluster, &sources, |_, node| !scrubbed.contains(node));
+            let (own, sources, done) = (cluster.clone(), sources.clone(), scrubbed);
+            let survey = timeout
+                .bound(move || FeedSurvey::take(&own, &sources, |_, node| !done.contains(node)))
+                .context("the nodes are still reading their feed for damage; erase no disk yet, and give more --seconds")?;
             scrubbed = survey.answered();
             expect_whole(cluster, &survey)?;
             expect_none_short(cluster)

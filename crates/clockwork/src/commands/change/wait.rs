@@ -17,6 +17,8 @@ use super::voters;
 use crate::cluster_file::{ClusterFile, names};
 use crate::survey::survey;
 
+/// Even the shortest wait gets this long for its first look.
+const TIME_FOR_ONE_LOOK: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 #[derive(Debug, clap::Args)]
@@ -33,9 +35,9 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Timeout {
-    /// Give up any one wait after this long
-    #[arg(long, default_value_t = 900)]
-    seconds: u32,
+    /// Give up any one wait after this long [default: 900, but a node that reads its feed may finish that]
+    #[arg(long)]
+    seconds: Option<u32>,
 }
 
 pub fn run(args: &Args) -> anyhow::Result<()> {
@@ -57,11 +59,23 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 
 impl Timeout {
     pub fn of(longest: Duration) -> Self {
-        Self { seconds: u32::MAX }.at_most(longest)
+        Self { seconds: Some(u32::MAX) }.at_most(longest)
     }
 
     pub fn duration(self) -> Duration {
-        Duration::from_secs(self.seconds.into())
+        Duration::from_secs(self.seconds().into())
+    }
+
+    fn seconds(self) -> u32 {
+        self.seconds.unwrap_or(900)
+    }
+
+    /// Does `work` that has no bound of its own, and leaves it behind if it outlasts a time that the operator has given.
+    pub fn bound<T: Send + 'static>(self, work: impl FnOnce() -> T + Send + 'static) -> Option<T> {
+        let Some(seconds) = self.seconds else { return Some(work()) };
+        let (done, result) = std::sync::mpsc::channel();
+        thread::spawn(move || done.send(work()));
+        result.recv_timeout(TIME_FOR_ONE_LOOK.max(Duration::from_secs(seconds.into()))).ok()
     }
 
     pub fn until_whole(self, cluster: &Cluster) -> anyhow::Result<()> {
@@ -70,7 +84,7 @@ impl Timeout {
 
     /// The same, for a wait that is hopeless after `longest`.
     pub fn at_most(self, longest: Duration) -> Self {
-        Self { seconds: self.seconds.min(longest.as_secs().try_into().unwrap_or(u32::MAX)) }
+        Self { seconds: Some(self.seconds().min(longest.as_secs().try_into().unwrap_or(u32::MAX))) }
     }
 
     /// Repeats `look` until it finds nothing wrong. Waiting does not help with a node of another version.
@@ -82,8 +96,8 @@ impl Timeout {
             if let Some(AdminError::OtherVersion { .. }) = obstacle.downcast_ref() {
                 return Err(obstacle);
             }
-            if started.elapsed().as_secs() >= self.seconds.into() {
-                return Err(obstacle).context(format!("gave up after {} s", self.seconds));
+            if started.elapsed().as_secs() >= self.seconds().into() {
+                return Err(obstacle).context(format!("gave up after {} s", self.seconds()));
             }
             thread::sleep(BETWEEN_LOOKS);
         }

@@ -1,0 +1,15 @@
+# `wait` outlasted its `--seconds` while the nodes read their feed
+
+Severity: operating. Status: fixed. Date: 2027-01-09.
+
+**Who found it.** An independent test of replacements.
+
+**How it showed.** `wait --seconds 40` still ran after 120 s.
+
+**Cause.** The time was checked only between looks, and one look has each replica read its whole feed.
+
+**Fix.** That look is given up after `--seconds`, or after 10 s if that is more. Without the option it may still finish, since a long feed takes more than the default.
+
+**Tests.** `a_wait_gives_up_while_the_nodes_read_a_long_feed`, and `found/wait_outlasts_its_seconds_while_it_reads_the_feed.py`.
+
+**Cost.** A script whose `--seconds` is shorter than that reading now fails, and must give more.
