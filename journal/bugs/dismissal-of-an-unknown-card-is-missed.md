@@ -15,6 +15,7 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | An accepted loss took the one of two hashes that the edges read. | They read both, and `clear` and `resolve` mend a lost mark. | `loss_takes_half_of_a_cards_dismissal.py` |
 | Before finalizing, `resolve` took a dismissal that no shard would heed. | It asks for finalizing, as for other such choices. | `unfinalized_resolve_dismisses_a_row_that_a_repeat_posts.py` |
 | A sender that named the account posted the event just after the link. | The card's shard lists its dismissals. `card link`, `card import` and an edge give them to the account before they answer. | `account_takes_a_row_that_was_dismissed_with_its_card.py` |
+| While the card stayed unknown, a repeat got `14`, and after `archive expire` it was listed again. | The card's shard answers the edge's exception with `resolved`. | None. `test_a_dismissed_advice_is_resolved_while_its_card_stays_unknown` shows it. |
 
 **What remains.** `link_card` in Python or Rust is one request to the card's shard. After it, a sender that names the account can still post the event until the next `clear` or `resolve`. So can one that names the card's new ID after a change of key.
 If the exception has expired from the archive, that lasts until `clear` meets the row. A program in Rust can call `finish_link`. `found/card_linked_from_python_leaves_its_dismissal_behind.py` shows the first case, and is expected to fail.

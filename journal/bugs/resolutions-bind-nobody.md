@@ -30,6 +30,13 @@ archive had lost a choice before the upgrade, nothing names its event any more. 
 (`found/expired_resolution_of_0_3_binds_only_clear.py`, which is expected to fail).
 Before finalizing, `resolve` refuses whatever a repeat could undo.
 
+Two ways could close that gap, since only the event leads to its hash, and the hash may be on any shard.
+
+| Way | Result |
+| --- | --- |
+| Each sender reads the hash first | Built for the edges. The script held, but with one of two shards down, 7 of 12 reversals on the healthy one got `91`. Every cluster would pay that for ever, and Python and Rust would still not read it. It was taken out. |
+| Copy every hash to every shard | Not built. No request lists the hashes, and after `resolve --earlier` there may be millions, for which each shard would need memory for good. |
+
 **Rejected.**
 
 - A longer list of reasons that may pass. That was tried in two earlier rounds, and does nothing for a dismissal.

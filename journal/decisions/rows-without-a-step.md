@@ -39,6 +39,16 @@ These were weighed by reasoning. Only the last was built.
 `crates/admin/src/clear/histories` draws 2,000 histories of 80 steps on the real ledger. Files grow, are corrected and are reordered, cards are unknown, corrected and linked, runs overlap, and an operator believes a list that may be old.
 After each step no payment has moved money twice or against its dismissal, and each is posted, dismissed or listed. It has one shard, no upgrade and no forgotten IDs, and restates what the commands do between the real parts.
 
+One run of 60,000 seeds passed. The 2,000 catch each of these faults, which were put in one at a time.
+
+| Fault | The test says |
+| --- | --- |
+| The shard never doubts `resolve`, as before | A payment has moved money twice. |
+| Cards decide the places but are not in the name, as before | A payment is listed as a copy of another. |
+| Equal rows are numbered within each card | The same. |
+| The name leaves out the file's other holds | A payment is neither posted nor listed. |
+| A card's dismissals are not given to its account | A payment is posted although it was dismissed. |
+
 ## What no design can tell
 
 Two days' files with the same rows, a reference that is changed to another, and two equal rows of different files that both call themselves final each have a sound history with the very same input.

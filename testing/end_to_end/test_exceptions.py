@@ -8,7 +8,7 @@ from clockwork import CardKey, new_id
 from processes import Cluster, eventually
 from python_calls import connect
 from test_cards import post
-from test_clearing import Holder, clear, conflict, write
+from test_clearing import DAY, FORGETS, Holder, clear, conflict, write
 
 from clients import Curl, Line, about, life_cycle, message, new_card_number, page
 
@@ -289,3 +289,83 @@ def test_a_resolve_that_is_killed_at_any_moment_posts_once_when_it_is_run_again(
         is_open, (paid, _) = bool(alone.listed()), alone.books()
         assert paid == 350 or (is_open and paid == 100)
     assert (alone.resolve(f"{key} --new").returncode, alone.listed(), alone.books()) == (0, [], (350, 0))
+
+
+def test_a_posting_that_the_archive_cannot_confirm_after_a_restore_closes_no_later_exception(tmp_path):
+    forgets, copy = f"--set retry_window_millis=4000 {FORGETS}", tmp_path / "copy"
+    with Cluster(tmp_path, crash_after=5000, options=forgets) as old:
+        old.run(f"archive --to {copy} --until-now")
+        archiver, ada = old.start(f"archive --to {copy}"), Holder(old)
+        line = f"{write(tmp_path / 'day.csv', [ada.row(life_cycle(-DAY), 250)])} --archive {copy}"
+        assert clear(old, line)[0] == 0
+        old.run(f"archive --to {copy} --until-now")
+        archiver.kill()
+    # An epoch that the archive has not seen may have followed a loss.
+    with Cluster(tmp_path, crash_after=5000, options=forgets) as old:
+        Holder(old)
+        old.run("backup --to backup")
+    sizes = "--set=log_bytes=16MiB --set=account_memory=16MiB --set=id_memory=32MiB"
+    old.run(f"restore --from backup --dir new --without-archive {sizes} {forgets}")
+    with Cluster(tmp_path / "new", crash_after=5000, options=forgets, spares=1) as ada.cluster:
+        ada.curl = Curl(ada.cluster.http)
+        ada.cluster.run(f"archive --to {copy} --after-restore --until-now")
+        ada.cluster.start(f"archive --to {copy}")
+        eventually("the ledger to forget the row", lambda: clear(ada.cluster, line)[2]["exceptions"])
+        [listed] = ada.listed(f"--archive {copy}")
+        # Only the routers have forgotten the row, so its shard can tell that it has been applied.
+        chosen = ada.resolve(f"{listed['key']} --new --archive {copy}")
+        assert (listed["reason"], chosen.returncode, "no longer open" in chosen.stderr) == ("too_old", 1, True)
+        assert (ada.listed(f"--archive {copy}"), clear(ada.cluster, line)[0], ada.books()) == ([], 0, (250, 0))
+
+
+def test_a_row_whose_cause_has_passed_is_posted_where_its_advice_meets_it(ada):
+    purchase = life_cycle()
+    assert ada.send("0100", purchase, "A01", 1_000) == "00"
+    capture = ada.plain(f"/holds/{purchase}/captures", 600)
+    assert (ada.send("0220", purchase, "P01", 700) != "00", ada.clear(ada.row(purchase, 700))) == (True, ["may_be_captured"])
+    assert ada.cluster.request(f"reverse --account {ada.account} --id {capture}")["outcome"] == "ok"
+    assert "its own ID" in ada.resolve(f"{ada.keys[0]} --purchase {purchase} --step P02").stderr
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.send("0220", purchase, "P01", 700), ada.books()) == (0, "00", (700, 0))
+
+
+@pytest.mark.parametrize("days, code, paid", [(1, 1, 0), (400, 0, 700)])
+def test_a_row_from_a_fast_clock_waits_for_its_own_id_unless_no_clock_can_have_made_that(ada, days, code, paid):
+    assert ada.clear(ada.row(life_cycle(days * DAY), 700)) == ["invalid"]
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (code, (paid, 0))
+
+
+def test_a_reversal_whose_sale_has_expired_is_no_unconfirmed_refund(alone):
+    purchase = life_cycle()
+    assert alone.send("0200", purchase, "P01", 700) == "00"
+    assert (expire_all(alone).returncode, alone.send("0420", purchase, "P01", 700)) == (0, "00")
+    assert (alone.listed("--unconfirmed 0", "unconfirmed"), alone.books()) == ([], (0, 0))
+
+
+def test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_under_its_cards_old_id(alone):
+    cluster, number = alone.cluster, new_card_number()
+    cluster.run("card new-key key")
+    edge, advice = cluster.start_edge("--card-key key"), message("0220", number, 1_000, f62=life_cycle() + "P01")
+    line = Line(edge.iso8583)
+    assert line.ask(advice)["39"] == "14"
+    [listed] = json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
+    cluster.run("card change-key --card-key key")
+    assert post(Curl(edge.http), "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
+    assert line.ask(advice | {"t": "0221"})["39"] == "00"
+    alone.resolve(f"{listed['key']} --dismiss")
+    assert (line.ask(advice | {"t": "0221"})["39"], alone.books()) == ("00", (1_000, 0))
+
+
+def test_a_dismissed_advice_is_resolved_while_its_card_stays_unknown(alone):
+    cluster, advice = alone.cluster, message("0220", new_card_number(), 1_000, f62=life_cycle() + "P01")
+    cluster.run("card new-key key")
+    line = Line(cluster.start_edge("--card-key key").iso8583)
+    assert line.ask(advice)["39"] == "14"
+    [listed] = json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
+    assert (alone.resolve(f"{listed['key']} --dismiss").returncode, expire_all(alone).returncode) == (0, 0)
+    assert (line.ask(advice | {"t": "0221"})["39"], json.loads(cluster.run("exceptions --json").stdout)["open"]) == ("94", 0)
+
+
+def test_the_list_has_no_number_that_a_double_would_round(alone):
+    assert send_row(alone.curl, 2**53 + 1, life_cycle(), 700) == "no_account"
+    [listed] = json.loads(alone.cluster.run("exceptions --json").stdout, parse_int=float)["exceptions"]
+    assert int(listed["account"]) == 2**53 + 1

@@ -72,6 +72,11 @@ impl View<'_> {
         self.manifest.coverage(&self.manifest.tracks)
     }
 
+    /// Nobody could tell whether every shard still has the changes up to this slot.
+    pub fn unconfirmed_through(&self) -> Slot {
+        self.manifest.tracks.iter().map(|track| track.unconfirmed_through).max().unwrap_or_default()
+    }
+
     /// Fails unless the archive has the history of the shard that gave this answer to [`Lineage::request`].
     pub fn confirm(&self, lineage: &Decision) -> Result<Confirmed> {
         let shard = FeedPosition::from(lineage.position).shard();

@@ -86,7 +86,13 @@ pub(crate) async fn heed_dismissal(
             );
             let read = Order::about_card(key.card(), RequestId::default(), CardRequest::Read);
             if decided(caller.send(read.request()).await)?.is_ok() {
-                return Err(Outcome::RESOLVED);
+                // After a change of the card key, whoever dismissed it may not have seen that it had been applied.
+                let retry = caller.send(order.request().for_retry_only(&mut Vec::new()));
+                return match decided(retry.await) {
+                    Ok(_) => Ok(()),
+                    Err(Outcome::UNAVAILABLE) => Err(Outcome::UNAVAILABLE),
+                    Err(_) => Err(Outcome::RESOLVED),
+                };
             }
         }
     }

@@ -97,8 +97,18 @@ impl<'a> Poster<'a> {
             _ => None,
         });
         let (jobs, unrecorded): (Vec<_>, Vec<_>) = unrecorded.unzip();
-        let resolved = jobs.into_iter().zip(exceptions::record(sender, &unrecorded)?).filter(|it| it.1);
-        resolved.for_each(|(job, _)| job.entry.verdict = Verdict::Resolved);
+        let are_resolved = exceptions::record(sender, &unrecorded)?;
+        for ((job, sent), is_resolved) in jobs.into_iter().zip(unrecorded).zip(are_resolved) {
+            // A shard keeps no choice to apply a row as it was sent, so only the archive may still know of that.
+            let is_archived =
+                sent.exception.reason == Outcome::TOO_OLD && self.archived.contains_key(&sent.key());
+            if is_resolved || is_archived {
+                job.entry.verdict = Verdict::Resolved;
+            }
+            if is_archived && !is_resolved {
+                self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
+            }
+        }
         Ok(())
     }
 

@@ -7,7 +7,8 @@ use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, UnixTime,
+    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Slot,
+    UnixTime,
 };
 
 use super::Sent;
@@ -34,6 +35,8 @@ pub struct Case {
     pub first_seen: UnixTime,
     /// That of the latest.
     pub last_seen: UnixTime,
+    /// No change up to this slot closes it, since the ledger may have lost those, and has refused it since.
+    pub(super) doubted_through: Slot,
     /// What a person has chosen.
     pub resolution: Option<Choice>,
     /// Whether the shard of its account has done as chosen, and keeps the choice.
@@ -195,7 +198,7 @@ impl Cases {
             let mut cases = Self(BTreeMap::new());
             view.for_each_exception(|change| {
                 if change.exception_key() > after {
-                    cases.add(change);
+                    cases.add(change, view.unconfirmed_through());
                 }
                 if cases.0.len() > most {
                     cases.0.pop_last();
@@ -212,12 +215,14 @@ impl Cases {
         for (case, found) in
             self.0.values_mut().filter_map(|case| resolutions.get(&case.key).map(|it| (case, it)))
         {
-            (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
-            case.account = found.bound_on.or(case.account);
+            if found.bound_on.is_none() || found.slot > case.doubted_through {
+                (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
+                case.account = found.bound_on.or(case.account);
+            }
         }
     }
 
-    fn add(&mut self, change: &Change) {
+    fn add(&mut self, change: &Change, unconfirmed_through: Slot) {
         let Some(sent) = Sent::of(change) else { return };
         let (key, time) = (sent.key(), change.time);
         let case = self.0.entry(key).or_insert_with(|| Case {
@@ -226,6 +231,7 @@ impl Cases {
             copies: 0,
             first_seen: time,
             last_seen: time,
+            doubted_through: Slot(0),
             resolution: None,
             is_bound: false,
             account: sent.exception.card.is_none().then_some(sent.account),
@@ -235,6 +241,9 @@ impl Cases {
         case.copies += 1;
         case.first_seen = case.first_seen.min(time);
         let is_allowed = |sent: &Sent| sent.exception.reason != Outcome::FORBIDDEN;
+        if is_allowed(&sent) && change.position.slot > unconfirmed_through {
+            case.doubted_through = unconfirmed_through;
+        }
         if (is_allowed(&sent), time) > (is_allowed(&case.sent), case.last_seen) {
             (case.sent, case.last_seen) = (sent, time);
         }
@@ -275,7 +284,10 @@ impl Cases {
                 let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
                 let case = self.0.get_mut(key).expect("the key is the case's own");
-                let may_be_it = |it: &&Change| !case.may_be_foreign() || it.annotations().currency.is_some();
+                let may_be_it = |it: &&Change| {
+                    it.position.slot > case.doubted_through
+                        && (!case.may_be_foreign() || it.annotations().currency.is_some())
+                };
                 case.is_open =
                     successor.is_none() && !remedy.is_among(record.into_iter().flatten().filter(may_be_it));
                 case.successor = successor;
@@ -292,7 +304,7 @@ impl Cases {
     /// What [`Self::read`] makes of an archive that has these changes.
     pub(crate) fn in_feed(feed: &[Change], account_of: impl Fn(CardId) -> Option<AccountId>) -> Self {
         let mut cases = Self(BTreeMap::new());
-        feed.iter().for_each(|change| cases.add(change));
+        feed.iter().for_each(|change| cases.add(change, Slot(0)));
         cases.take_choices(&standing(feed.iter().filter_map(ranked_choice).collect()));
         for case in cases.0.values_mut() {
             case.account = case.account.or(case.sent.exception.card.and_then(&account_of));
@@ -310,9 +322,10 @@ pub(crate) struct Standing {
     pub choice: Choice,
     /// The account whose shard has done as chosen, and keeps the choice.
     pub bound_on: Option<AccountId>,
+    slot: Slot,
 }
 
-/// That of each exception that has one. It is the one that its account's shard keeps, or else the first that was copied there, or else
+/// That of each exception that has one. It is the one that its account's shard has last told of, or else the first that was copied there, or else
 /// the one under its key.
 pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<ExceptionKey, Standing>> {
     let gather = |view: &archive::View| {
@@ -324,7 +337,7 @@ pub(crate) fn resolutions(archive: &Archive) -> anyhow::Result<BTreeMap<Exceptio
 }
 
 /// A choice for an exception. Of several, that with the highest rank stands.
-type RankedChoice = ((bool, bool, Reverse<FeedPosition>), ExceptionKey, Standing);
+type RankedChoice = ((Option<Slot>, bool, Reverse<FeedPosition>), ExceptionKey, Standing);
 
 fn ranked_choice(change: &Change) -> Option<RankedChoice> {
     let (it, bound_on) = match (change.detail.as_deref()?, change.outcome) {
@@ -332,8 +345,9 @@ fn ranked_choice(change: &Change) -> Option<RankedChoice> {
         (Detail::Resolution(it), Outcome::OK) => (it, None),
         _ => return None,
     };
-    let rank = (bound_on.is_some(), change.account.0 != it.key.0, Reverse(change.position));
-    Some((rank, it.key, Standing { choice: it.choice, bound_on }))
+    let rank =
+        (bound_on.and(Some(change.position.slot)), change.account.0 != it.key.0, Reverse(change.position));
+    Some((rank, it.key, Standing { choice: it.choice, bound_on, slot: change.position.slot }))
 }
 
 fn standing(mut choices: Vec<RankedChoice>) -> BTreeMap<ExceptionKey, Standing> {

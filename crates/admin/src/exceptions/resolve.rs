@@ -1,18 +1,20 @@
 //! Making a person's choice, and telling what became of it.
 
 use anyhow::{Context, anyhow, bail, ensure};
-use archive::Archive;
+use archive::{Archive, View};
 use types::{
-    Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Resolution, ResolvingMode, Step,
+    AccountId, Choice, EventClass, Exception, ExceptionKey, Facts, Outcome, RequestId, Resolution,
+    ResolvingMode, Step,
 };
 
 use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card, hand_over_dismissals};
+use super::cases::records;
 use super::catch_up::catch_up;
 use super::command::{Ending, is_finalized, send_choices};
 use super::reasons::{is_lasting, is_mendable};
 use super::unfinalized::{FINALIZE, MAY_BE_REPEATED};
 use super::{Case, Cases, explain, obstacle, record, resolutions};
-use crate::bulk::Sender;
+use crate::bulk::{Sender, patiently};
 
 /// What a person wants done with an exception.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -141,7 +143,7 @@ impl<'a> Resolver<'a> {
         }
         ensure!(choice != case.own_choice() || !case.is_earlier_row(), refusal(choice, reason));
         // Under its own ID it meets the other messages of its purchase, which would otherwise be posted beside it.
-        if is_mendable(reason) && note.is_empty() && choice != case.own_choice() {
+        if note.is_empty() && choice != case.own_choice() && self.belongs_to_its_own_step(case, account)? {
             ensure!(
                 is_new,
                 "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
@@ -154,6 +156,27 @@ impl<'a> Resolver<'a> {
             bail!("nothing was done, since that would be exception {}", twin.key);
         }
         Ok(choice)
+    }
+
+    /// Whether its cause may pass, so that another message about its payment could then be applied.
+    fn belongs_to_its_own_step(&self, case: &Case, account: AccountId) -> anyhow::Result<bool> {
+        let (Exception { event, reason, .. }, purchase) = (&case.sent.exception, case.sent.purchase);
+        match *reason {
+            // An ID that is further ahead than a hold lasts comes from no clock.
+            Outcome::INVALID => Ok(event.check().is_ok()
+                && purchase.millis() < case.last_seen.millis() + cards::HOLD_LIFETIME_MILLIS),
+            Outcome::MAY_BE_CAPTURED | Outcome::TOO_OLD => {
+                let reach = |view: &View| Ok((view.coverage()?, view.unconfirmed_through()));
+                let (coverage, unconfirmed) = patiently(|| self.archive.read(reach))?;
+                Ok(records(self.archive, [(account, purchase)])?.into_values().any(|record| {
+                    let is_whole = !coverage.begins_too_late_for(purchase)
+                        && record.iter().all(|it| it.position.slot > unconfirmed);
+                    // A plain hold has no messages, and a gap in the archive never passes.
+                    Facts::of(purchase, &record).plain.is_none() && (is_whole || *reason != Outcome::TOO_OLD)
+                }))
+            }
+            reason => Ok(is_mendable(reason)),
+        }
     }
 
     pub(super) fn resolve_finalized(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Ending> {

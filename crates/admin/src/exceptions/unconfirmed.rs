@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use archive::{Archive, ArchiveError, View};
 use types::feed::Change;
-use types::{AccountId, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime};
+use types::{AccountId, EncodedAnnotations, Event, EventClass, Facts, RequestId, Step, UnixTime};
 
 use super::cases::{BATCH_KEYS, records};
 use crate::bulk::patiently;
@@ -62,14 +62,16 @@ fn examine(
     Ok(())
 }
 
-/// An event changes the posted balance only by what its own step stands at. A plain authorization or reversal counts as one.
+/// A step stands at what its events say. What they have moved adds up to that only if none has expired from the archive.
+/// A plain authorization or reversal counts as an event.
 fn standing((account, purchase, step): Name, record: &[Change]) -> Option<Unconfirmed> {
     let event_of = |change: &Change| change.fact().map(|fact| fact.event).or(Event::of_plain(change.kind, 0));
     let events = record.iter().filter(|it| it.id == purchase).filter_map(|it| Some((event_of(it)?, it)));
     let own: Vec<_> = events.filter(|(event, _)| event.step == step).collect();
-    let posted_change = own.iter().fold(0_i64, |sum, (_, change)| sum.wrapping_add(change.posted_change));
+    let facts = cards::Record::new(Facts::of(purchase, record));
+    let (_, amount) = facts.unconfirmed().find(|it| it.0 == step)?;
+    let posted_change = if facts.is_refund() == Some(true) { amount } else { -amount } as i64;
     let (_, first) = own.iter().find(|(_, change)| change.posted_change != 0)?;
     let (time, annotations) = (first.time, first.annotations.clone());
-    let is_unconfirmed = posted_change != 0 && own.iter().all(|(event, _)| event.class != EventClass::Row);
-    is_unconfirmed.then_some(Unconfirmed { account, purchase, step, posted_change, time, annotations })
+    Some(Unconfirmed { account, purchase, step, posted_change, time, annotations })
 }

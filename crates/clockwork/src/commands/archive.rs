@@ -7,7 +7,7 @@ use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use admin::backup::Backup;
-use admin::exceptions::{Cases, prepare_expiry};
+use admin::exceptions::{Cases, await_archive, bind_choices_by_key, prepare_expiry};
 use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
 use client::feed::Sources;
@@ -28,6 +28,7 @@ use crate::stop::Stop;
 const PATIENCE: Duration = Duration::from_secs(5);
 /// With `--until-now` it gives up instead, so it waits as long as `clockwork feed` does.
 const PATIENCE_UNTIL_NOW: Duration = Duration::from_secs(60);
+const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -138,8 +139,35 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let &Args { until_now, accept_gap, .. } = args;
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
+    if args.after_restore && !until_now {
+        let (cluster, place) = (cluster.clone(), place.clone());
+        thread::Builder::new().name("resolutions".into()).spawn(move || {
+            let archive = Archive::at(place.clone()).of_cluster(cluster.id);
+            while !await_archive(&archive, Duration::MAX).is_ok_and(|reached| reached.is_ok()) {
+                thread::sleep(BETWEEN_LOOKS);
+            }
+            bind_restored_resolutions(&cluster, place);
+        })?;
+    }
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
+    if args.after_restore && until_now {
+        bind_restored_resolutions(&cluster, place);
+    }
     Ok(ExitCode::SUCCESS)
+}
+
+/// A restored cluster is never finalized, although its backup may be from before the shards kept their resolutions.
+fn bind_restored_resolutions(cluster: &Cluster, place: Place) {
+    let archive = Archive::at(place).of_cluster(cluster.id);
+    let why = match bind_choices_by_key(&archive, || Books::sender(cluster, RATE)) {
+        Ok(waiting) if waiting.is_empty() => return,
+        Ok(_) => "`account_memory` is full".into(),
+        Err(error) => format!("{error:#}"),
+    };
+    tracing::warn!(
+        "the shards may not heed the backup's resolutions yet: {why}; run `clockwork upgrade --finalize` where an issuer's \
+         certificate is"
+    );
 }
 
 /// The backup at `name`, if the cluster was restored from it. Another would be passed over, and nothing be taken out.

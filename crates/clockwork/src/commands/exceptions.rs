@@ -13,9 +13,10 @@ use anyhow::Context;
 use archive::{Archive, Place, format_time, parse_time};
 use config::Cluster;
 use serde::Serialize;
-use serde_json::json;
+use serde_json::{Serializer, json};
 use types::{Annotations, Currency, Exception, Outcome, RequestId, UnixTime};
 
+use super::feed::lines::Exact;
 use super::request::connect_for_a_file;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, table};
@@ -140,10 +141,11 @@ impl Args {
         let (totals, since, through) = (totals(items), since.map(format_time), format_time(through));
         if self.json {
             let archive = json!({ "gapless_since": since, "through_time": through });
-            return say!(
-                "{}",
-                json!({ subject: items, "open": items.len(), "totals": totals, "archive": archive })
-            );
+            let all = json!({ subject: items, "open": items.len(), "totals": totals, "archive": archive });
+            let mut text = Vec::new();
+            all.serialize(&mut Serializer::with_formatter(&mut text, Exact))
+                .expect("a vector takes any JSON");
+            return say!("{}", String::from_utf8_lossy(&text));
         }
         if !items.is_empty() {
             let header = [

@@ -292,6 +292,32 @@ fn resolutions_from_before_an_upgrade_is_finalized_bind_every_sender_afterward()
     assert_eq!((outcome, taken(&harness, 1), taken(&harness, 2)), (Outcome::RESOLVED, 11, 0));
 }
 
+#[test]
+fn a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore() {
+    let (old, archiver) = started(Layout::small(PAIR), 1);
+    let day = sales(1..2, 2, NEW);
+    write(&old, "day.csv", &day);
+    old.run("clear day.csv").says("`no_account`").exits(1);
+    keep_by_key(&old, &open_keys(&old)[0], Choice::Dismiss);
+    old.run("backup --to backup").exits(0);
+    old.run("archive --until-now").exits(0);
+    drop(archiver);
+
+    old.run(&format!("restore --from backup --dir new --set feed_bytes=32MiB {SMALL} --without-archive"))
+        .exits(0);
+    let new = Harness::restored(&old.path().join("new"));
+    new.run("archive --to ../archive --after-restore --until-now").exits(0);
+    let purchase = RequestId(u128::from_str_radix(day.split(',').nth_back(2).unwrap(), 16).unwrap());
+    let row = Event::new(Step::P01, EventClass::Row, 1).digesting("1").ending_hold_unless(false);
+    let client = issuer(&new)
+        .with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
+    let may_pass = [Outcome::UNKNOWN, Outcome::UNAVAILABLE, Outcome::OVERLOADED];
+    let outcome = eventually("an answer", || {
+        Some(client.event(AccountId(2), purchase, row).wait().outcome()).filter(|it| !may_pass.contains(it))
+    });
+    assert_eq!(outcome, Outcome::RESOLVED);
+}
+
 /// Whoever finds an exception open again then chooses otherwise.
 #[test]
 fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {

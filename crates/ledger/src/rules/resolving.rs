@@ -45,11 +45,13 @@ impl State {
         self.resolutions.of_purchase(command.request.account, purchase).find(is_it).map(|it| it.choice)
     }
 
-    /// Whether the command records an exception that has been resolved. One that names an unknown card has no account to go by.
+    /// Whether the command records an exception that has been resolved. An edge records that of an unknown card
+    /// under the card's key, which has its dismissals.
     pub(super) fn is_resolved_exception(&self, command: &Command) -> bool {
         let choice = || {
             let Unwrapped { request, annotations, .. } = command.request.unwrapped()?;
-            let exception = Exception::parse(&request).filter(|it| it.card.is_none())?;
+            let exception = Exception::parse(&request)
+                .filter(|it| it.card.is_none_or(|card| card.key() == request.account))?;
             self.choice_for(
                 command,
                 (request.id, exception.event, exception.note_digest()),

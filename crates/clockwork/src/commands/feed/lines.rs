@@ -57,7 +57,7 @@ struct Line<'a> {
 }
 
 /// Writes a number as a string if a parser with doubles would round it (RFC 7493).
-struct Exact;
+pub struct Exact;
 
 impl Exact {
     const MOST: u64 = (1 << 53) - 1;
