@@ -10,7 +10,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 the exception of a true second shipment.
 
 **Fix.** [The guess is gone, and the shard doubts `resolve` as it does `clear`](../decisions/rows-without-a-step.md). The command says whether the row was listed as `id_conflict`. If it was not, and is one now, the shard declines it, and `resolve` lists it anew.
-That also covers a row with a step whose corrected version has been posted. A row with a reference is the same event on any card.
+That also covers a row with a step whose corrected version has been posted.
 
 **Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, `test_a_listed_row_that_another_file_may_have_posted_is_resolved_only_by_one_who_knows_that`, and the scripts
 `found/corrected_file_leaves_may_be_captured_open.py`, `found/posted_reference_stays_listed_on_a_second_card.py` and `found/row_listed_by_two_versions_is_posted_twice.py`.

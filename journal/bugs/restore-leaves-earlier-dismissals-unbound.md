@@ -11,7 +11,7 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 **Fix.** `archive --after-restore` gives them once it has caught up, and warns if it cannot, as without an issuer's certificate. The runbook now runs it before the gateways get the new addresses.
 
 **What remains.** An event that comes before that is posted. With the senders started first, the tester's row still came 0.6 s too early. `restore` itself cannot bind them: the backup has only hashes, and replicas that each read the archive could differ.
-[Copying the hashes to every shard](resolutions-bind-nobody.md) would do.
+[Copying the hashes to every shard](resolutions-bind-nobody.md) would do. By reading, an `upgrade --finalize` that is killed just before its end leaves them unbound too, until it is run again.
 
 **Tests.** `a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore` and `found/restore_from_0_3_leaves_dismissals_unbound.py`. `found/row_overtakes_the_dismissals_of_a_restored_0_3.py` is expected to fail.
 

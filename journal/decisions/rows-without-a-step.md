@@ -29,7 +29,8 @@ These were weighed by reasoning. Only the last was built.
 
 ## What follows from it
 
-- **The event shows its name.** An exception and a resolution have only the event, so the digest now says whether its name is a reference or a file. Before, that took the former digest. One reference in 16 million looks like a file's name, which can only add doubt.
+- **The event shows its name.** An exception and a resolution have only the event, so every such row's digest has a mark that says whether its name is a reference or a file. One reference's digest in eight million has a mark by chance, which can only add doubt.
+  At first most final rows kept the digests of release 0.3, so that finalizing would not change their keys. [That was a mistake](../bugs/final-rows-did-not-show-their-names.md).
 - **The name covers what decides a row's place.** A row without a reference has its place among its hold's sorted rows. Cards count only where they alone tell two rows apart, and then by their IDs under the oldest card key.
 - **A file is the same after a correction of an amount that cannot be another payment's:** that of a row with a step, or of a final `purchase` row. Otherwise the usual correction would leave every `partial` row of the file in doubt, and would not close their exceptions.
   So a day's file that differs from an earlier one only in such amounts, in accounts and in currencies is taken for a version of it.
@@ -39,7 +40,7 @@ These were weighed by reasoning. Only the last was built.
 `crates/admin/src/clear/histories` draws 2,000 histories of 80 steps on the real ledger. Files grow, are corrected and are reordered, cards are unknown, corrected and linked, runs overlap, and an operator believes a list that may be old.
 After each step no payment has moved money twice or against its dismissal, and each is posted, dismissed or listed. It has one shard, no upgrade and no forgotten IDs, and restates what the commands do between the real parts.
 
-One run of 60,000 seeds passed. The 2,000 catch each of these faults, which were put in one at a time.
+Before rows could also gain a step, one run of 60,000 seeds passed, and the 2,000 caught each of these faults, which were put in one at a time.
 
 | Fault | The test says |
 | --- | --- |
@@ -52,4 +53,5 @@ One run of 60,000 seeds passed. The 2,000 catch each of these faults, which were
 ## What no design can tell
 
 Two days' files with the same rows, a reference that is changed to another, and two equal rows of different files that both call themselves final each have a sound history with the very same input.
-A person who is shown two versions of one payment as `id_conflict`, and posts both, pays it twice.
+
+If two versions of one payment are both listed as `id_conflict`, `resolve` declines the second once after the first is posted. That is judged from the archive, so two operators who post them in the same moment are not told.

@@ -95,3 +95,31 @@ def test_a_final_row_ends_its_hold_after_a_person_has_posted_a_part(ada):
     assert ada.clear(part) + ada.clear(part | {"amount": 110}) == ["matched", "id_conflict"]
     assert (ada.resolve(f"{ada.keys[0]} --purchase {part['hold']} --step P02").returncode, ada.books()) == (0, (210, 190))
     assert (ada.clear(part | {"type": "purchase", "reference": "742"}), ada.books()) == (["matched"], (310, 0))
+
+
+def test_whoever_has_posted_one_version_of_a_conflict_is_told_so_before_posting_the_other(ada):
+    part = {"hold": ada.plain("/holds", 400), "amount": 100, "type": "partial"}
+    assert [ada.clear(part | {"note": note}) for note in ("Monday", "Tusday", "Tuesday")] == [["matched"], ["id_conflict"], ["id_conflict"]]
+    first, second = (f"{it['key']} --purchase {part['hold']} --step" for it in ada.listed())
+    assert (ada.resolve(f"{first} P02").returncode, ada.resolve(f"{second} P03").returncode, ada.books()) == (0, 1, (200, 200))
+    assert (ada.resolve(f"{second} P03").returncode, ada.books()) == (0, (300, 100))
+
+
+@pytest.mark.parametrize("is_corrected_first", [False, True])
+def test_a_row_that_a_person_gives_its_true_hold_meets_its_corrected_version_there(ada, is_corrected_first):
+    wrong, true = ada.plain("/holds", 30), ada.plain("/holds", 400)
+    ada.plain(f"/holds/{wrong}/captures", 30)
+    part = {"hold": wrong, "amount": 100, "type": "partial", "reference": "74"}
+    assert ada.clear(part) == ["may_be_captured"]
+    [key] = ada.keys
+    if is_corrected_first:
+        ada.clear(part | {"hold": true})
+    assert ada.resolve(f"{key} --purchase {true} --step P02").returncode == is_corrected_first
+    assert (ada.clear(part | {"hold": true}), ada.books()) == (["done_before" if is_corrected_first else "id_conflict"], (130, 300))
+
+
+def test_rows_with_steps_and_one_reference_are_no_conflict_for_resolve(archived):
+    ada, purchase = Holder(archived, currency=None), life_cycle()
+    assert ada.clear(*(ada.row(purchase, 100, step, reference="74") for step in ("P02", "P01"))) == ["no_currency"] * 2
+    assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
+    assert ([ada.resolve(f"{key} --new").returncode for key in ada.keys], ada.books()) == ([0, 0], (200, 0))

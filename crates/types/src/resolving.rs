@@ -141,8 +141,9 @@ impl Choice {
             Self::Purchase(id, step) => (id, step),
             Self::New(id) | Self::Earlier(id) => (id, Step::P01),
         };
-        // The digest of a row without a step only stands in for that.
-        let digest = if event.step == Step::UNNUMBERED && step != event.step { 0 } else { event.digest };
+        // Before rules 9, the digest of a row without a step only stands in for that.
+        let is_stand_in = event.step == Step::UNNUMBERED && !event.has_a_name();
+        let digest = if is_stand_in && step != event.step { 0 } else { event.digest };
         Some((id, Event { step, digest, ..event }))
     }
 }

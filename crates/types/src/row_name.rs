@@ -1,7 +1,7 @@
 //! How a clearing row that has no step is told from the other rows of its hold.
 //!
-//! From rules 9 on, the upper half of its digest is its *name*. The lower half says which kind of name that is, and tells the row from
-//! others of that name. So the event alone shows the name, in an exception and a resolution too.
+//! From rules 9 on, its digest has its *name*, a mark that says which kind of name that is, and what tells the row from others of that
+//! name. So the event alone shows all this: in an exception, in a resolution, and under a step that a person has given it.
 //!
 //! A row also brings its *former digest*, which is the one that it has under the earlier rules. So a row that those have posted, or that
 //! a person has resolved under them, is still known.
@@ -19,10 +19,10 @@ pub enum RowName {
     None,
 }
 
-/// The lower half of the digest of a row that is named after its file, but for the row's place.
-const FILE_MARK: u32 = !(RowName::PLACES - 1);
-/// Set in the digest of every named `partial` row. A [`Part`] has it only after eight million equal rows.
-const IS_NAMED: u32 = Part::MOST / 2;
+/// The bits of a digest that have its mark. No [`Part`] has either mark, and one reference's digest in eight million has.
+const MARK: u64 = 0xffff_ff00;
+const FILE_MARK: u64 = MARK;
+const REFERENCE_MARK: u64 = 0xffff_fe00;
 
 impl RowName {
     /// How many rows of a hold can share a file's name. No record has room for so many.
@@ -30,22 +30,20 @@ impl RowName {
 
     /// That of a row whose reference has this [digest](Event::digesting).
     pub fn of_reference(digest: u64) -> Self {
-        if digest == Event::digest_of(&[b""]) { Self::None } else { Self::Reference(upper_half(digest)) }
+        let is_empty = digest == 0 || digest == Event::digest_of(&[b""]);
+        if is_empty { Self::None } else { Self::Reference((digest >> 40) as u32) }
     }
 
     /// The digest of a row with this name. The `rest` is its place among its hold's rows in the file, or stands for the content of a
-    /// `partial` row that has a reference.
+    /// row that has a reference.
     pub fn digest(self, rest: u32) -> u64 {
+        let [low, high, ..] = rest.to_le_bytes().map(u64::from);
         match self {
-            Self::Reference(name) => u64::from(name) << 32 | u64::from((rest & (u32::MAX >> 1)) | IS_NAMED),
-            Self::File(name) => u64::from(name) << 32 | u64::from(rest | FILE_MARK),
+            Self::Reference(name) => u64::from(name) << 40 | high << 32 | REFERENCE_MARK | low,
+            Self::File(name) => u64::from(name) << 32 | FILE_MARK | low,
             Self::None => Event::digest_of(&[b""]),
         }
     }
-}
-
-fn upper_half(digest: u64) -> u32 {
-    (digest >> 32) as u32
 }
 
 impl Fact {
@@ -94,23 +92,23 @@ impl Fact {
 
     /// Whether it is known to be a row that had no step, and has been named as rules 9 have it.
     pub fn is_named_row(&self) -> bool {
-        self.former_digest != 0
-            || match self.event.may_lack_its_step().then(|| self.event.row_name()) {
-                Some(RowName::File(_)) => true,
-                Some(RowName::Reference(_)) => self.event.step == Step::UNNUMBERED,
-                Some(RowName::None) | None => false,
-            }
+        self.former_digest != 0 || self.event.has_a_name()
     }
 }
 
 impl Event {
     /// Its name, if it is a row.
     pub fn row_name(&self) -> RowName {
-        match self.digest as u32 {
-            FILE_MARK.. => RowName::File(upper_half(self.digest)),
-            lower if self.step == Step::UNNUMBERED && lower & IS_NAMED == 0 => RowName::None,
+        match self.digest & MARK {
+            FILE_MARK => RowName::File((self.digest >> 32) as u32),
+            _ if self.step == Step::UNNUMBERED && !self.has_a_name() => RowName::None,
             _ => RowName::of_reference(self.digest),
         }
+    }
+
+    /// Whether it is a row whose digest was made from a name.
+    pub fn has_a_name(&self) -> bool {
+        self.class == EventClass::Row && [FILE_MARK, REFERENCE_MARK].contains(&(self.digest & MARK))
     }
 
     /// Whether it may be a row that had no step in its file. A plain hold's final row is then `P01`.

@@ -20,7 +20,9 @@ pub struct Names {
     file: u64,
     /// The rows without a reference. Once all are here, they are sorted.
     rows: Vec<Traits>,
-    /// What stands for those of each hold that has several.
+    /// Likewise the `partial` rows with a reference.
+    parts: Vec<Traits>,
+    /// What stands for the rows without a reference of each hold that has several.
     holds: HashMap<u64, u64>,
     /// How many of each set of identical rows have been named.
     copies: HashMap<Traits, u32>,
@@ -47,8 +49,10 @@ impl Names {
         let amount = if comes_once { 0 } else { row.event.amount };
         let digest = row.content.unwrap_or(row.event.digest);
         self.file = self.file.wrapping_add(row.digest_as(Event { amount, digest, ..row.event }));
-        if let Some(content) = row.content.filter(|_| row.needs_a_name() && row.reference == RowName::None) {
-            self.rows.push(Traits::of(row, content));
+        match row.content.filter(|_| row.needs_a_name()).map(|content| Traits::of(row, content)) {
+            Some(traits) if row.reference == RowName::None => self.rows.push(traits),
+            Some(traits) if !row.event.is_final => self.parts.push(traits),
+            _ => {}
         }
     }
 
@@ -57,6 +61,7 @@ impl Names {
         let hidden =
             |holder| card_key.and_then(|key| key.card_ids(holder).next()).map_or(holder.into(), |it| it.0);
         self.rows.sort_unstable();
+        self.parts.sort_unstable();
         for rows in self.rows.chunk_by(|one, next| one.hold == next.hold).filter(|rows| rows.len() > 1) {
             let sum = self.holds.entry(rows[0].hold).or_default();
             for equal in rows.chunk_by(|one, next| one.content == next.content) {
@@ -78,8 +83,13 @@ impl Names {
         row.former_digest = row.event.digest;
         row.event.digest = match row.reference {
             RowName::None => self.digest_without_reference(row, own),
-            _ if row.event.is_final => row.event.digest,
-            name => name.digest((own.content as u32).wrapping_add(self.count(own))),
+            name if row.event.is_final => name.digest(own.content as u32),
+            // Copies share their name, so whichever numbers they have, the ledger posts only one.
+            name => {
+                let before = |holder| self.parts.partition_point(|&it| it < Traits { holder, ..own });
+                let copy = (before(own.holder) - before(0)) as u32 + self.count(own);
+                name.digest((own.content as u32).wrapping_add(copy))
+            }
         };
     }
 
@@ -92,7 +102,6 @@ impl Names {
             }
             // A refund cannot say whether another follows.
             None if RowType::of(&row.event) != RowType::Purchase => (self.file, own.content, 0),
-            None if row.content == Some(Row::content_of([b""; 3])) => return RowName::None.digest(0),
             None => (0, own.content, 0),
         };
         let beyond = place / RowName::PLACES;
@@ -159,13 +168,29 @@ mod tests {
         }
     }
 
+    #[test]
+    fn the_event_of_every_row_without_a_step_shows_that_it_had_none() {
+        let lines = ["4,,50,,", "4,,50,,a", "4,,50,74,", "4,,50,74,a", "4,refund,50,,", "4,partial,50,74,"];
+        let all = BTreeSet::from_iter(lines.map(|line| digests(&[line], true)[0]));
+        let row = Event::new(Step::P01, types::EventClass::Row, 50);
+        assert_eq!(
+            all.into_iter().filter(|&digest| Event { digest, ..row }.has_a_name()).count(),
+            lines.len()
+        );
+    }
+
+    #[test]
+    fn the_copy_of_a_part_on_another_card_is_another_event() {
+        assert_eq!(BTreeSet::from_iter(digests(&["4,partial,100,74,", "5,partial,100,74,"], true)).len(), 2);
+    }
+
     /// A file that is run again after an upgrade must make the same events.
     #[test]
     fn a_rows_digest_is_the_same_in_every_version_and_in_any_order() {
         let mut lines = ["4,partial,100,74,", "4,partial,100,,a", "4,purchase,50,,", "4,purchase,50,,b"];
         assert_eq!(
             digests(&lines, true),
-            [9871998399171047789, 7695723358750506753, 7695723358750506754, 7695723358750506752]
+            [9871998899839827565, 7695723358750506753, 7695723358750506754, 7695723358750506752]
         );
         let forward = BTreeSet::from_iter(digests(&lines, true));
         lines.reverse();

@@ -7,8 +7,8 @@ use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Slot,
-    UnixTime,
+    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Outcome, RequestId,
+    Slot, UnixTime,
 };
 
 use super::Sent;
@@ -37,6 +37,10 @@ pub struct Case {
     pub last_seen: UnixTime,
     /// No change up to this slot closes it, since the ledger may have lost those, and has refused it since.
     pub(super) doubted_through: Slot,
+    /// When it was last listed as `id_conflict`, if ever.
+    pub(super) conflict_slot: Option<Slot>,
+    /// When its choice was told of, if it has one.
+    pub(super) choice_slot: Option<Slot>,
     /// What a person has chosen.
     pub resolution: Option<Choice>,
     /// Whether the shard of its account has done as chosen, and keeps the choice.
@@ -181,6 +185,25 @@ impl Cases {
         open
     }
 
+    /// Whether a person has posted what may be another version of this row, since this was last listed as `id_conflict`.
+    pub(super) fn has_newer_rival(&self, case: &Case) -> bool {
+        let own = &case.sent.exception.event;
+        let is_rival = |it: &Event| {
+            (it.has_a_name() || own.has_a_name())
+                && it.class == own.class
+                && it != own
+                && cards::may_be_one_payment(it, own)
+        };
+        let mut others =
+            self.0.values().filter(|it| (it.account, it.sent.purchase) == (case.account, case.sent.purchase));
+        case.conflict_slot.is_some()
+            && others.any(|it| {
+                it.choice_slot > case.conflict_slot
+                    && it.resolution != Some(Choice::Dismiss)
+                    && is_rival(&it.sent.exception.event)
+            })
+    }
+
     /// Whether the exception is closed, and so is whatever its resolution has become.
     pub(super) fn is_finished(&self, key: ExceptionKey) -> bool {
         let chain = std::iter::successors(self.0.get(&key), |case| self.0.get(&case.successor?));
@@ -217,7 +240,7 @@ impl Cases {
         {
             if found.bound_on.is_none() || found.slot > case.doubted_through {
                 (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
-                case.account = found.bound_on.or(case.account);
+                (case.account, case.choice_slot) = (found.bound_on.or(case.account), Some(found.slot));
             }
         }
     }
@@ -232,6 +255,8 @@ impl Cases {
             first_seen: time,
             last_seen: time,
             doubted_through: Slot(0),
+            conflict_slot: None,
+            choice_slot: None,
             resolution: None,
             is_bound: false,
             account: sent.exception.card.is_none().then_some(sent.account),
@@ -243,6 +268,9 @@ impl Cases {
         let is_allowed = |sent: &Sent| sent.exception.reason != Outcome::FORBIDDEN;
         if is_allowed(&sent) && change.position.slot > unconfirmed_through {
             case.doubted_through = unconfirmed_through;
+        }
+        if sent.exception.reason == Outcome::ID_CONFLICT {
+            case.conflict_slot = case.conflict_slot.max(Some(change.position.slot));
         }
         if (is_allowed(&sent), time) > (is_allowed(&case.sent), case.last_seen) {
             (case.sent, case.last_seen) = (sent, time);

@@ -88,7 +88,9 @@ impl Case {
     pub(crate) fn command(&self, mode: ResolvingMode, choice: Choice) -> Resolving {
         let resolution = Resolution { key: self.key, choice };
         let mut command = Resolving::new(mode, resolution, self.sent.purchase, &self.sent.exception);
-        command.knows_conflict |= self.resolution.is_some();
+        command.knows_conflict |= self.resolution.is_some()
+ // One reason hides the other, and the person has been told both.
+ || (self.sent.exception.reason == Outcome::TOO_OLD && self.conflict_slot.is_some());
         command
     }
 }

@@ -183,7 +183,13 @@ impl<'a> Resolver<'a> {
         let card = case.sent.exception.card.zip(case.account);
         hand_over_dismissals(&mut self.sender, card, |purchase| purchase == case.sent.purchase)?;
         let chosen = [(case.clone(), choice)];
-        match send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0] {
+        let ending =
+            if choice != Choice::Dismiss && case.resolution.is_none() && self.cases.has_newer_rival(case) {
+                Err(Outcome::POSTED_OTHERWISE)
+            } else {
+                send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0]
+            };
+        match ending {
             // A choice that is kept under its key stands, whether it has been carried out before or cannot be.
             Err(reason) if case.resolution.is_some() && reason != Outcome::LEDGER_FULL => {
                 let has_failed = ![Outcome::ALREADY_POSTED, Outcome::RESOLVED].contains(&reason);
@@ -191,7 +197,9 @@ impl<'a> Resolver<'a> {
                 let ending = send_choices(&mut self.sender, self.archive, ResolvingMode::Keep, &chosen)?[0];
                 failure.map_or(Ok(ending), Err)
             }
-            Err(Outcome::POSTED_OTHERWISE) if !case.is_earlier_row() => {
+            Err(Outcome::POSTED_OTHERWISE)
+                if case.sent.exception.note.is_empty() && !matches!(choice, Choice::Earlier(_)) =>
+            {
                 record(&mut self.sender, &[case.sent.clone().with_reason(Outcome::ID_CONFLICT)])?;
                 bail!(
                     "nothing was done, since a row that may be this very payment has been posted or resolved, as from another version \

@@ -2,11 +2,13 @@
 
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use admin::backup::Backup;
+use admin::bulk::Sender;
 use admin::exceptions::{Cases, await_archive, bind_choices_by_key, prepare_expiry};
 use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
@@ -142,24 +144,37 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     if args.after_restore && !until_now {
         let (cluster, place) = (cluster.clone(), place.clone());
         thread::Builder::new().name("resolutions".into()).spawn(move || {
-            let archive = Archive::at(place.clone()).of_cluster(cluster.id);
+            let archive = Archive::at(place).of_cluster(cluster.id);
             while !await_archive(&archive, Duration::MAX).is_ok_and(|reached| reached.is_ok()) {
                 thread::sleep(BETWEEN_LOOKS);
             }
-            bind_restored_resolutions(&cluster, place);
+            bind_restored_resolutions(&archive, || Books::sender(&cluster, RATE));
         })?;
     }
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
     if args.after_restore && until_now {
-        bind_restored_resolutions(&cluster, place);
+        let is_bound = AtomicBool::new(false);
+        let follow_meanwhile = || {
+            let (writer, options) =
+                (Writer::open(place.clone(), cluster.id, limits)?, Options { until_now: false, ..options });
+            archive::follow(writer, cluster.id, &sources, options, || {
+                is_bound.load(Relaxed) || stop.is_asked()
+            })
+        };
+        thread::scope(|scope| {
+            // If there is any to bind, the archive must keep up with the ledger for that.
+            bind_restored_resolutions(&Archive::at(place.clone()).of_cluster(cluster.id), || {
+                Books::sender(&cluster, RATE).inspect(|_| _ = scope.spawn(follow_meanwhile))
+            });
+            is_bound.store(true, Relaxed);
+        });
     }
     Ok(ExitCode::SUCCESS)
 }
 
 /// A restored cluster is never finalized, although its backup may be from before the shards kept their resolutions.
-fn bind_restored_resolutions(cluster: &Cluster, place: Place) {
-    let archive = Archive::at(place).of_cluster(cluster.id);
-    let why = match bind_choices_by_key(&archive, || Books::sender(cluster, RATE)) {
+fn bind_restored_resolutions(archive: &Archive, connect: impl FnOnce() -> anyhow::Result<Sender>) {
+    let why = match bind_choices_by_key(archive, connect) {
         Ok(waiting) if waiting.is_empty() => return,
         Ok(_) => "`account_memory` is full".into(),
         Err(error) => format!("{error:#}"),

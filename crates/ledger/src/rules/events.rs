@@ -64,18 +64,19 @@ impl State {
         Ok(answer)
     }
 
-    /// Whether a row that is no repeat may be another version of one that has been posted or resolved, since one of the two has no
-    /// step. One that was dismissed may come again with its amount or its currency corrected.
+    /// Whether a row that is no repeat may be another version of one that has been posted or resolved. One that was dismissed may come
+    /// again with its amount or its currency corrected.
     pub(super) fn doubts(&self, valid: &Valid, record: &Record, sent: &Fact) -> bool {
         let Request { account, id, .. } = valid.command.request;
         let has_no_step = |it: &Fact| it.is_named_row() || it.event.step == Step::UNNUMBERED;
         let may_be = |it: &Resolved| {
+            let is_alike = (has_no_step(sent) || has_no_step(&Fact::of(it.event)))
+                && cards::may_be_one_payment(&sent.event, &it.event);
             let counts = match it.choice {
-                Choice::Dismiss => has_no_step(sent) && it.event.amount == sent.event.amount,
-                _ => has_no_step(sent) || has_no_step(&Fact::of(it.event)),
+                Choice::Dismiss => is_alike && it.event.amount == sent.event.amount,
+                _ => is_alike || (it.event.step == sent.event.step && !has_no_step(sent)),
             };
-            (counts && it.event.class == EventClass::Row && it.event != sent.event)
-                && cards::may_be_one_payment(&sent.event, &it.event)
+            counts && it.event.class == EventClass::Row && it.event != sent.event
         };
         sent.event.class == EventClass::Row
             && (record.doubts(sent) || self.resolutions.of_purchase(account, id).any(may_be))

@@ -9,8 +9,8 @@
 
 use cards::{Admission, Record};
 use types::{
-    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact, Kind, Outcome,
-    Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
+    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact, Facts, Kind,
+    Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
 };
 
 use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
@@ -128,8 +128,10 @@ impl State {
             let record = record?;
             if let Some(remedy) = choice.remedy(event) {
                 let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
-                if !resolving.knows_conflict
-                    && record.is_some_and(|it| self.is_row_in_conflict(&own, &it, event))
+                let record = record.unwrap_or_else(|| Record::under(own.rules, Facts::default()));
+                if note == 0
+                    && !resolving.knows_conflict
+                    && self.is_row_in_conflict(&own, &record, resolving, remedy)
                 {
                     return Err(Outcome::POSTED_OTHERWISE);
                 }
@@ -174,12 +176,22 @@ impl State {
         }
     }
 
-    /// An exception does not show whether a final row had its step from its file, so that is taken to have had none.
-    fn is_row_in_conflict(&self, own: &Valid, record: &Record, event: Event) -> bool {
-        let former_digest = if event.may_lack_its_step() { event.digest } else { 0 };
-        let is_refused = record.admit(&event, false) == Admission::Refused(Outcome::ID_CONFLICT);
-        event.class == EventClass::Row
-            && (is_refused || self.doubts(own, record, &Fact { former_digest, ..Fact::of(event) }))
+    /// Whether the row may be a payment that its own purchase has had, or the one that its remedy goes to.
+    fn is_row_in_conflict(
+        &self,
+        own: &Valid,
+        record: &Record,
+        resolving: &Resolving,
+        (id, remedy): (RequestId, Event),
+    ) -> bool {
+        let (sent, target) =
+            (Fact::of(resolving.event), self.about(own, id, remedy, resolving.remedys_record.clone()));
+        sent.event.class == EventClass::Row
+            && (record.admit_sent(&sent, false) == Admission::Refused(Outcome::ID_CONFLICT)
+                || self.doubts(own, record, &sent)
+                || self
+                    .purchase(&target, id)
+                    .is_ok_and(|it| self.doubts(&target, &it.record(own.rules), &sent)))
     }
 
     /// A request is an exception only as a conflict, so one like it in the record is not this one.

@@ -6,7 +6,7 @@
 use client::CardKey;
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use types::{AccountId, RequestId, UnixTime};
+use types::{AccountId, RequestId, Step, UnixTime};
 
 use super::super::names::Names;
 use super::super::parts::Parts;
@@ -33,6 +33,7 @@ struct Told {
     row_type: &'static str,
     reference: Option<usize>,
     note: Option<usize>,
+    step: Option<Step>,
 }
 
 #[derive(Default)]
@@ -52,6 +53,7 @@ impl Network {
             row_type: if hold == REFUND { "refund" } else { "partial" },
             reference: random.random_bool(0.3).then_some(self.payments.len() + 1),
             note: None,
+            step: None,
         };
         self.payments.push((random.random_range(..DAYS), told, told));
     }
@@ -63,7 +65,7 @@ impl Network {
         let may_be_final =
             hold != REFUND && self.payments.iter().position(|it| it.1.hold == hold) == Some(number);
         let (_, first, told) = &mut self.payments[number];
-        match random.random_range(0..6) {
+        match random.random_range(0..7) {
             0 => {
                 told.amount =
                     if told.amount == first.amount { first.amount + 1 + number } else { first.amount }
@@ -73,6 +75,7 @@ impl Network {
             3 if may_be_final => {
                 told.row_type = if told.row_type == "partial" { "purchase" } else { "partial" }
             }
+            4 => told.step = told.step.xor(Step::presentment(number as u8 + 2)),
             _ if told.card != first.card && random.random() => told.card = first.card,
             _ => told.card = [500, 1_500, 2_500].choose(random).unwrap() + number as u64,
         }
@@ -94,11 +97,12 @@ impl Network {
         rows.shuffle(random);
         let (mut text, mut numbers) =
             (String::from("card,hold,amount,type,reference,note,step\n"), Vec::new());
-        for row @ Told { card, hold, amount, row_type, reference, note } in rows {
+        for row @ Told { card, hold, amount, row_type, reference, note, step } in rows {
             numbers.push(left.remove(left.iter().position(|it| it.1 == row).unwrap()).0);
             let [reference, note] =
                 [reference, note].map(|it| it.map(|it| it.to_string()).unwrap_or_default());
-            text += &format!("{card},{:032x},{amount},{row_type},{reference},{note},\n", hold.0);
+            let step = step.map(|it| it.to_string()).unwrap_or_default();
+            text += &format!("{card},{:032x},{amount},{row_type},{reference},{note},{step}\n", hold.0);
         }
         (text + &format!("9,{:032x},1,,,,P01\n", id(10 + day as u128).0), numbers)
     }
@@ -112,8 +116,7 @@ pub fn named_rows(text: &str, key: &CardKey, account_of: impl Fn(u64) -> Option<
     rows.iter().for_each(|row| parts.add(Line(0), row).map(|()| names.add(row)).unwrap());
     rows.iter().for_each(|row| parts.note_final(row));
     names.finish(Some(key));
-    rows.retain(Row::needs_a_name);
-    for row in &mut rows {
+    for row in rows.iter_mut().filter(|row| row.needs_a_name()) {
         parts.number(row);
         parts.keep_apart(row, account_of(row.holder));
         names.name(row);

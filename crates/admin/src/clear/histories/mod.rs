@@ -46,8 +46,8 @@ struct History<'a> {
     /// The payments whose rows `clear` has reported on, and those that have moved money.
     sent: BTreeSet<usize>,
     moved: BTreeSet<usize>,
-    /// Each dismissed payment and its amount, with its card if that was unknown.
-    dismissed: BTreeSet<(usize, i64, Option<CardId>)>,
+    /// Each dismissed payment and the amount that must not be posted, with its card if that was unknown.
+    dismissed: BTreeSet<(usize, Option<i64>, Option<CardId>)>,
     dismissed_by_key: BTreeSet<ExceptionKey>,
     payment_of: BTreeMap<ExceptionKey, usize>,
     /// The outcomes of the rows and the choices.
@@ -201,7 +201,8 @@ impl<'a> History<'a> {
         ));
         self.outcomes.insert(outcome.0);
         if (choice, outcome) == (Choice::Dismiss, Outcome::OK) {
-            self.dismissed.insert((payment, event.amount, unknown_card));
+            // A row with a step may come again once any field is corrected.
+            self.dismissed.insert((payment, event.has_a_name().then_some(event.amount), unknown_card));
         }
         self.account_for(before, payment, *card, has_asked)
     }
@@ -248,7 +249,7 @@ impl<'a> History<'a> {
             } else if !self.moved.insert(payment) {
                 return Err(format!("payment {payment} has moved money twice"));
             } else if !has_asked
-                && [None, card].iter().any(|&it| self.dismissed.contains(&(payment, change.amount, it)))
+                && [None, card].iter().any(|&it| self.dismissed.contains(&(payment, Some(change.amount), it)))
             {
                 return Err(format!("payment {payment} is posted although it was dismissed"));
             }
