@@ -16,6 +16,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 **Fix.** `protocol::change::weigh` decides for `drain`, `restart`, `move`, `replica add` and `remove`, and `voter replace` and `remove`. One function gathers what it needs, and words its refusals.
 Three checks stay apart: that for the last router is a protocol between rival commands, that for the older feed reads whole files, and that for sites belongs to the cluster file. `restart` still waits for a whole cluster as well, which is stricter.
 
-**Tests.** Three in `protocol/src/membership/change.rs`. The commands' own tests are unchanged.
+**Tests.** Three in `protocol/src/membership/change.rs`. The scenario `drain-is-weighed-as-the-nodes-decide` compares its verdicts with what simulated nodes then do. The commands' own tests are unchanged.
 
 **Cost.** A refusal to stop a voter comes after 4 s, in which the others may come to miss it.

@@ -21,3 +21,8 @@ an acknowledged payment. So they must wait in both, and waiting costs only time.
 
 Evidence that a standby or the arbiter keeps does not help, since it lags: it can show that a disk is old, but never that it is not. Only a third disk that every answer waits for tells the runs apart, such as a witness in every epoch. That is
 2f+1 copies of the log for every request, which is the design that this project exists to avoid. A clean shutdown could record its last slot at the arbiter, but a power cut does not.
+
+## Why a voter's receipt is no fix here
+
+A voter that restarts without a reboot [proves from the kernel's memory](voter-restarts-beside-a-dead-machine.md) that its disk is current. A power cut takes that memory, so the two runs above stay the same.
+A receipt would help only a replica whose process alone crashes within the milliseconds of a failover, and it would have to be renewed before every answer. That was reasoned, and not built.

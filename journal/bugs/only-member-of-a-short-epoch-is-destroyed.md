@@ -18,3 +18,6 @@ It waited just the same if that member was only down.
 **What is left.** The shard still waits for an operator if no retired node reaches the cut. The entries before the cut are committed, and a reader of the feed may have seen them, so to go on without them is a loss
 even if no gateway had an answer. And a retired replica that has restarted cannot show that it has every answer, for the reason in [this proof](destroyed-replica-and-a-restart.md).
 `recover accept-loss` names those slots, and the shard goes on. The scenario `only-member-of-a-short-epoch-is-destroyed` is expected to fail.
+
+**Why no safe fix exists.** The entries between the retired replicas' logs and the cut are on the member's disk alone. In one run that member is destroyed. In another it is only cut off, and has shown those entries to a reader of the feed.
+The others have the same disks and messages in both, so if they go on in the first, they take back what the reader saw in the second. Only a person can say that the member is gone.

@@ -20,3 +20,5 @@ The simulator and the register's own tests have no such queue, and the first mea
 **What remains.** A swap has two syncs in a row, and a call has 500 ms. With every voter's syncs taking 100, 200, 300 and 420 ms, a failover took 0.8, 2.4, 5.2 and 24.9 s, of which 0.5 s is detection. At 700 ms there was none in 25 s.
 
 **Test.** `one_message_has_the_latest_step_of_every_chain_and_the_survey` covers the message. No test slows a real disk, as it would assert on speed.
+
+The slow failover was [fixed later](slow-voters-never-fail-over.md).

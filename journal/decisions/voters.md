@@ -133,6 +133,6 @@ The old arbiter's swap took 1.8 to 8 ms on a busy machine, and etcd's 2.5 to 16 
 
 - A voter that is dropped or removed while it is behind stays behind, for a process that still has the old record. Only more than f of those at once can mislead it.
 - Damage to a voter's very last write looks like a torn write. It counts as an old disk, within f.
-- No voter tries a write while it is idle. If the disks of a whole quorum hang at once, reads go on until the first swap, and a shard may seal in vain.
+- No voter tries a write while it is idle. If the disks of a whole quorum hang at once, reads go on until the first swap, and a shard may seal in vain. (Since 0.4 each voter syncs an empty write every 3 s.)
 - The fuzz target `voters` has run for only 455,000 inputs, and found nothing.
 - Nothing ran on separate machines.

@@ -114,7 +114,7 @@ impl Arbiter {
         };
         let shards = grid.first_shards().chain(reserved.iter().map(|it| it.child));
         let chains = shards.map(Chain::Shard).chain([Chain::Cluster]);
-        let calls = chains.map(|chain| (chain, Call::Remove(voter))).collect();
+        let calls = chains.map(|chain| (chain, Call::Remove { voter, f: self.proposers.f() })).collect();
         for outcome in self.proposers.call_all(calls, OPERATOR_TIMEOUT) {
             if let Some(record) = record_of(&outcome?).filter(|it| it.seat(voter).is_some()) {
                 return Err(ArbiterError::TooFewVoters(voter, record.chain));

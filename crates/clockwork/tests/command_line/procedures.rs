@@ -189,3 +189,25 @@ fn the_removal_of_a_dead_replica_asks_for_the_file_to_be_copied_instead_of_waiti
     fs::rename(operators, hosts).unwrap();
     assert_eq!(harness.balance(), 1000);
 }
+
+#[test]
+fn giving_up_a_member_that_a_cold_start_waits_for_points_to_the_loss() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("crash_after", 700).set("hung_after", 10_000);
+    let mut harness = Harness::started(&layout.set("skew_bound_micros", 100_000));
+    harness.run("wait --seconds 90").exits(0);
+    harness.kill("spare0");
+    harness.kill_everything();
+    ["arbiter", "r0s0", "spare0"].into_iter().for_each(|name| harness.start(name).unwrap());
+    status_when(harness.path(), "the cold start to wait", |it| it.to_string().contains("waits for r1s0"));
+    let advice = || harness.run("recover give-up r1s0").exits(1).stderr;
+    eventually("the advice", || advice().contains("recover accept-loss").then_some(()));
+}
+
+#[test]
+fn a_silent_spare_is_not_called_drained_while_no_replica_answers() {
+    let layout = Layout::small(Grid { spares: 1, ..PAIR });
+    let mut harness = Harness::laid_out(&layout);
+    harness.start("arbiter").unwrap();
+    let refusal = || harness.run("drain spare0").exits(1).stderr;
+    eventually("the refusal", || refusal().contains("nor a replica that would hear it").then_some(()));
+}

@@ -276,3 +276,15 @@ fn a_removal_has_not_ended_until_the_voters_have_the_new_file() {
     std::fs::rename(own, theirs).unwrap();
     harness.run("wait --seconds 90").exits(0);
 }
+
+#[test]
+fn the_voters_of_a_removed_replica_set_can_be_removed_without_a_restart() {
+    let layout =
+        Layout::small(Grid::new(3, 1)).with_voters(5).set("crash_after", 700).set("hung_after", 10_000);
+    let harness = Harness::started(&layout.set("skew_bound_micros", 100_000));
+    for change in ["replica remove", "voter remove arbiter4", "voter remove arbiter3"] {
+        harness.run("wait --seconds 90").exits(0);
+        harness.run(change).exits(0);
+    }
+    harness.run("wait --seconds 90").exits(0);
+}

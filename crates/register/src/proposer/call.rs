@@ -45,7 +45,12 @@ pub enum Call {
         follows: Follows,
     },
     /// Drops a voter, unless that would leave too few.
-    Remove(VoterId),
+    Remove {
+        /// Which.
+        voter: VoterId,
+        /// The f of the operator's cluster file. The record's may be higher, from before a replica set was removed.
+        f: u8,
+    },
     /// Names a steward's own voter, and brings f up to date.
     Tend(Upkeep),
     /// Drops silent voters and names those that reply, as one survey has found them.
@@ -98,7 +103,10 @@ impl Call {
             Self::Read | Self::Prepare | Self::Begin { .. } | Self::Rebuild { .. } => {}
             Self::Swap { value, follows } if follows(value, &current.value) => next.value = value.clone(),
             Self::Swap { .. } => {}
-            Self::Remove(voter) => next.drop_seat(*voter),
+            Self::Remove { voter, f } => {
+                next.f = next.f.min(*f);
+                next.drop_seat(*voter);
+            }
             Self::Reseat { from, to } if *from == current.seats && to.len() >= current.fewest_seats() => {
                 next.seats.clone_from(to)
             }

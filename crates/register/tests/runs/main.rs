@@ -235,7 +235,7 @@ fn silent_voters_are_dropped_down_to_2f_and_add_themselves_again() {
     }
     (0..2).for_each(|voter| world.start(voter));
     assert!(swap_works(world));
-    world.call(Call::Remove(VoterId(1)));
+    world.call(Call::Remove { voter: VoterId(1), f: world.f });
     assert_eq!(world.latest().seats.len(), 2);
     (2..5).for_each(|voter| world.start(voter));
     world.run_for(SETTLE);
@@ -296,7 +296,7 @@ fn a_caller_with_an_old_cluster_file_finds_the_voters_that_replaced_most_of_its_
         world.kill(old);
         world.start(new);
         world.run_for(SETTLE);
-        world.call(Call::Remove(VoterId(old as u8)));
+        world.call(Call::Remove { voter: VoterId(old as u8), f: world.f });
         assert!(world.names_exactly(&after));
     }
     world.start_call(stale, count_on(0, stale));

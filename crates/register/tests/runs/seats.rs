@@ -144,7 +144,7 @@ fn removed_voters_that_return_with_their_old_file_give_each_other_no_seat() {
     world.hand_out_directory();
     for voter in [3, 4] {
         world.kill(voter);
-        world.call(Call::Remove(VoterId(voter as u8)));
+        world.call(Call::Remove { voter: VoterId(voter as u8), f: world.f });
     }
     world.run_for(SETTLE);
     let settled = world.latest().clone();
@@ -159,7 +159,7 @@ fn a_removed_voter_that_returns_before_the_new_file_loses_its_seat_again() {
     each_seed(|seed| {
         let world = &mut out_of_step(seed, 4, 2);
         world.kill(3);
-        world.call(Call::Remove(VoterId(3)));
+        world.call(Call::Remove { voter: VoterId(3), f: world.f });
         world.start(3);
         world.run_for(SETTLE);
         world.kill(3);
@@ -203,7 +203,7 @@ fn a_voter_of_an_earlier_release_agrees_to_no_drop_but_lets_a_dropped_one_back_i
     world.kill(2);
     world.run_for(REPLACE_AFTER + SETTLE);
     assert_eq!(listed(world), [0, 1, 2]);
-    world.call(Call::Remove(VoterId(2)));
+    world.call(Call::Remove { voter: VoterId(2), f: world.f });
     world.released = vec![0, 1];
     world.start(2);
     world.run_for(SETTLE);

@@ -123,6 +123,13 @@ pub enum ProcessEvent {
     Move { node: String },
     /// Asks them to leave. Each process ends once it has.
     Drain { nodes: Vec<String> },
+    /// Demands that the operator's commands would let them drain now.
+    WeighDrain {
+        nodes: Vec<String>,
+        /// Demands that they would refuse.
+        #[arg(long)]
+        harmful: bool,
+    },
     /// Asks their replicas to have a spare copy the shard, as `move` does before it drains.
     FindSuccessor { nodes: Vec<String> },
     /// Stops their processes for a while. The script goes on meanwhile.

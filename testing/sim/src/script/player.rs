@@ -195,6 +195,11 @@ impl<'a> Player<'a> {
             | SlowLedger { node, .. }
             | BreakLedger { node }
             | JumpClocks { node, .. } => self.named(node),
+            WeighDrain { nodes, harmful } => {
+                let verdict = self.world.weigh_drain(self.nodes(nodes));
+                demand!(verdict.is_err() == *harmful, Membership, "the drain is weighed as {verdict:?}");
+                NodeSet::EMPTY
+            }
             StepArbitersClock { millis } => {
                 self.world.step_wall_clocks(NodeSet::EMPTY, millis * 1_000_000);
                 NodeSet::EMPTY
@@ -202,7 +207,7 @@ impl<'a> Player<'a> {
         };
         for node in nodes.iter() {
             match event {
-                StepArbitersClock { .. } => {}
+                StepArbitersClock { .. } | WeighDrain { .. } => {}
                 Start { .. } => self.world.start(node),
                 Crash { .. } => self.world.stop(node, Death::PowerCut),
                 Destroy { .. } => self.world.destroy(node)?,

@@ -1,7 +1,8 @@
 //! The steps for which a sound cluster waits for a person.
 
+use protocol::change::{Change, Harm, Outlook, Voters, weigh};
 use protocol::{Node, Stuck};
-use types::MemberId;
+use types::{MemberId, NodeSet};
 
 use super::World;
 
@@ -30,6 +31,25 @@ impl World {
                 process.core.member_mut(member).into_iter().for_each(Node::accept_time);
             }
         }
+    }
+
+    /// What the operator's commands make of the shards, before they drain those that are `leaving`.
+    pub fn weigh_drain(&self, leaving: NodeSet) -> Result<(), Harm> {
+        let (grid, spares) = (self.grid(), self.parameters.spares);
+        let outlook = Outlook {
+            grid,
+            machines: grid.with_disks().iter().map(|it| (it, spares.place_of(grid, it).machine)).collect(),
+            spares_with_room: grid.spare_ids().filter(|it| spares.without_room != Some(it)),
+            configurations: self.shards().iter().map(|it| self.configuration(it).clone()).collect(),
+            standbys: grid
+                .with_disks()
+                .iter()
+                .filter_map(|it| Some((it, self.status(it)?.standbys)))
+                .collect(),
+            unheard: Default::default(),
+            voters: Voters::default(),
+        };
+        weigh(&outlook, Change::Drain(leaving))
     }
 
     /// The operator lets each shard go on that waits only for members which run, but have truly lost their folders (Rule 10).

@@ -53,8 +53,14 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
             .iter()
             .try_for_each(|node| hand_over(&cluster, node, args.timeout, args.output_mode).map(drop))?;
     } else {
-        expect_dispensable(&cluster, nodes)?;
+        let members = expect_dispensable(&cluster, nodes)?;
         args.older_feed.expect_another_source(&cluster, nodes).context("nothing was changed")?;
+        let unknown = expect_reached_or_unheard(&cluster, nodes - members).unwrap_or_default();
+        ensure!(
+            unknown.is_empty(),
+            "nothing was drained, as neither {} nor a replica that would hear it answers; check their `admin` ports",
+            names(&cluster, unknown)
+        );
         drain(&cluster, nodes, args.timeout, args.output_mode)?;
     }
     args.output_mode.report(&json!({ "drained": name_list(&cluster, nodes) }));
@@ -69,7 +75,13 @@ pub fn drain(
     output_mode: OutputMode,
 ) -> anyhow::Result<()> {
     let members = expect_dispensable(cluster, nodes)?;
-    timeout.at_most(FORGOTTEN_WITHIN).until(|| expect_reached_or_unheard(cluster, nodes - members))?;
+    let unknown =
+        timeout.at_most(FORGOTTEN_WITHIN).until(|| expect_reached_or_unheard(cluster, nodes - members))?;
+    // A move must work while its whole shard is down. It revokes the certificate, as a removal does.
+    if !unknown.is_empty() {
+        output_mode
+            .say(format!("Nobody can tell whether {} runs. See that it is off.", names(cluster, unknown)));
+    }
     wait_for_another_router(cluster, nodes)?;
     for (node, outcome) in survey(nodes, |node| admin::drain(cluster, node, AfterDrain::Exit)) {
         match outcome {
@@ -83,20 +95,26 @@ pub fn drain(
     wait_until_drained(cluster, nodes, timeout, output_mode)
 }
 
-/// A process that the operator does not reach is down only if no replica hears it either.
-fn expect_reached_or_unheard(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<()> {
+/// A process that the operator does not reach is down only if a replica that would hear it does not. Returns those of which no
+/// such replica can be asked.
+fn expect_reached_or_unheard(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<NodeSet> {
     let ask = |it| admin::process_status(cluster, it);
     let mut silent = survey(nodes, ask);
     silent.retain(|(_, report)| matches!(report, Err(AdminError::Unreachable { .. })));
     let reports = survey((cluster.grid.with_disks() - nodes).filter(|_| !silent.is_empty()), ask);
-    let replicas = reports.into_iter().filter_map(|(_, report)| report.ok()?.of_node());
-    let heard = replicas
-        .fold(NodeSet::EMPTY, |all, it| all | it.status.hears | it.status.standbys | it.status.hears_routers);
-    match silent.into_iter().find(|(node, _)| heard.contains(*node)) {
-        Some((_, Err(error))) => Err(error)
-            .context("nothing was drained, as the replicas still hear a process that does not answer"),
-        _ => Ok(()),
+    let replicas: Vec<_> = reports.into_iter().filter_map(|(_, report)| report.ok()?.status).collect();
+    let mut unknown = NodeSet::EMPTY;
+    for (node, report) in silent {
+        if replicas.iter().any(|it| (it.hears | it.standbys | it.hears_routers).contains(node)) {
+            report
+                .context("nothing was drained, as the replicas still hear a process that does not answer")?;
+        }
+        let home = cluster.grid.home_member(node).map(|it| it.shard);
+        if !replicas.iter().any(|it| it.roster.contains(node) || home.is_none_or(|home| home == it.shard)) {
+            unknown = unknown | NodeSet::only(node);
+        }
     }
+    Ok(unknown)
 }
 
 /// Returns once `nodes`, which drain, are no members and no longer answer.

@@ -176,7 +176,7 @@ fn wait_out_fences(cluster: &Cluster, shards: &[ShardId]) {
 }
 
 /// The shards of `nodes` that wait for replicas. It asks for no testimony, as each would cost the node a reply from the arbiter.
-fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
+pub(super) fn waiting(cluster: &Cluster, nodes: NodeSet) -> Vec<(ShardId, Stuck)> {
     let reports = survey(nodes, |node| admin::process_status(cluster, node));
     let statuses: Vec<_> =
         reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).collect();

@@ -5,11 +5,13 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
+use protocol::Stuck;
 use protocol::transport::datagram::Standing;
 use server::admin::{self, Lineup};
 use tls::Role;
 use types::{Configuration, MemberId, NodeId, ReplicaSet};
 
+use super::accept_loss::waiting;
 use super::each_shard;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
@@ -45,6 +47,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     each_shard(&shards, |shard| {
         let configuration = read(shard)?;
         expect_gone(cluster, &configuration, name)?;
+        expect_no_missing_member(cluster, &configuration, name)?;
         say!(
             "Shard {} counts on the disk of {name}. Without it the shard has a copy fewer until it has all its replicas again, \
              and one more failure meanwhile MAY LOSE acknowledged answers.",
@@ -86,6 +89,26 @@ fn expect_gone(cluster: &Cluster, configuration: &Configuration, name: &str) -> 
     Ok(())
 }
 
+/// A disk is given up by a change of epoch, and none comes while the members that may have the end of the log are missing (Rule 10).
+fn expect_no_missing_member(
+    cluster: &Cluster,
+    configuration: &Configuration,
+    name: &str,
+) -> anyhow::Result<()> {
+    let lineup = Lineup::recorded(configuration, cluster.grid);
+    let others = ((lineup.roster | lineup.members) & cluster.grid.with_disks())
+        .filter(|it| cluster.grid.name(it) != name);
+    for (shard, stuck) in waiting(cluster, others) {
+        ensure!(
+            shard != configuration.shard
+                || !matches!(stuck, Stuck::Missing { .. } | Stuck::NoGoodDisk { .. }),
+            "nothing was changed, as {stuck}. Giving up a disk does not end that wait; if no better disk can be brought back, \
+             run `clockwork recover accept-loss`"
+        );
+    }
+    Ok(())
+}
+
 /// Each order is for one epoch, and a member leaves the lists only by way of the next. So it is repeated until they lack the node.
 fn give_up(
     cluster: &Cluster,
@@ -103,6 +126,7 @@ fn give_up(
             shard.0,
             names(cluster, replicas)
         );
+        expect_no_missing_member(cluster, &configuration, name)?;
         if told != Some(configuration.epoch) {
             expect_gone(cluster, &configuration, name)?;
             let tell = |replica| {

@@ -158,7 +158,7 @@ impl Bounds {
                 from: state.chosen.last().map(|it| it.1.seats.clone()).unwrap_or_default(),
                 to: state.voters[..staying].iter().map(|it| it.1.seat().clone()).collect(),
             },
-            Wish::Remove(voter) => Call::Remove(VoterId(voter as u8)),
+            Wish::Remove(voter) => Call::Remove { voter: VoterId(voter as u8), f: 1 },
         }
     }
 

@@ -17,6 +17,7 @@ pub enum Wish {
     Begin,
     /// What that voter's steward asks for.
     Name(usize),
+    /// It also lowers f to 1.
     Remove(usize),
     /// A steward keeps so many voters, and names them in the lives that they have as its call begins.
     Reseat {
@@ -83,7 +84,7 @@ pub const OLD_DISKS: Bounds = Bounds { disks: &[Disk::First], ..RIVALS };
 pub const HEIRS: Bounds =
     Bounds { restarts: 2, disks: &[Disk::Proven, Disk::First, Disk::LeftBehind], ..LEASE };
 
-pub const SUITE: [Bounds; 24] = [
+pub const SUITE: [Bounds; 25] = [
     Bounds { retries: 1, ..RIVALS },
     Bounds { restarts: 2, ..RIVALS },
     Bounds { retries: 1, restarts: 2, ..LEASE },
@@ -100,6 +101,7 @@ pub const SUITE: [Bounds; 24] = [
     Bounds { wishes: &[Reseat { staying: 2 }, Swap], ..RIVALS },
     Bounds { wishes: &[Reseat { staying: 3 }, Swap], restarts: 2, ..OLD_DISKS },
     Bounds { wishes: &[Swap, Read, Reseat { staying: 3 }], ..RECOVERY },
+    Bounds { voters: 4, f: 2, wishes: &[Remove(3), Swap], ..OLD_DISKS },
     RECOVERY,
     Bounds { wishes: &[Swap, Swap], ..HEIRS },
     Bounds { restarts: 3, hasty_reads: true, ..HEIRS },
