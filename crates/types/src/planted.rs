@@ -70,6 +70,8 @@ pub enum Bug {
     SealForIndispensableDisk,
     /// A member that alone throttles the shard for its checkpoint is never slow.
     SlowCheckpointIsHeeded,
+    /// Rule 18: a retired replica goes on copying from a hung disk, although a witness continues its own log.
+    CopyFromHungDisk,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
     /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.

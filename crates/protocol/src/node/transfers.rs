@@ -172,12 +172,25 @@ impl Node {
         }
     }
 
+    /// A hung disk may never yield its checkpoint, so a retired replica goes back to its own files once a witness continues those.
+    fn needless_hung_sources(&self, rebuild: &Rebuild) -> ReplicaSet {
+        let Some(end) = rebuild.own_end().filter(|_| self.is_listed() && !Bug::CopyFromHungDisk.is_planted())
+        else {
+            return ReplicaSet::EMPTY;
+        };
+        let hung = self.shard_peers_such_that(|it| it.unhealthy == Some(Unhealthy::Disk));
+        let reaching = self.shard_peers_such_that(|it| it.standing.is_member() && it.log_from <= end);
+        hung.filter(|_| !(reaching.witnesses() - hung).is_empty())
+    }
+
     /// The nodes that a joiner may fetch from: members, as a rule. In a cold start they are the nodes with longer logs
     /// (Rule 10). A joiner that no member's log reaches back to may turn to those that are retired (Rule 17).
     pub(super) fn sources(&self) -> Sources {
         let only = |nodes| Sources { nodes, partial: ReplicaSet::EMPTY };
         let (copy, configuration) = match (&self.shard_state, &self.configuration) {
-            (ShardState::Empty(_), _) => return only(self.checkpoint_sources()),
+            (ShardState::Empty(rebuild), _) => {
+                return only(self.checkpoint_sources() - self.needless_hung_sources(rebuild));
+            }
             (ShardState::Loaded(copy, Role::Joiner(_)), Some(configuration))
                 if !self.peers.is_resting && !self.may_be_too_old(copy) =>
             {

@@ -189,6 +189,11 @@ impl Rebuild {
         self.kept.is_some()
     }
 
+    /// Where the log in those files ends.
+    pub fn own_end(&self) -> Option<Slot> {
+        self.kept.as_ref().map(|kept| kept.end.0)
+    }
+
     /// A node that has kept its files says nothing of its log, so the configuration goes on listing what it had.
     pub fn standing(&self, in_use: Version) -> Standing {
         match self.kept {
