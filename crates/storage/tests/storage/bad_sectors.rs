@@ -48,3 +48,11 @@ fn what_the_process_lacks_is_no_damage() {
         assert!(matches!(start_with_bad_sector(0, errno).1, Err(StoreError::Io { .. })), "{errno}");
     }
 }
+
+#[test]
+fn a_mount_that_has_lost_its_server_or_its_key_is_no_damage() {
+    for errno in [Errno::HOSTDOWN, Errno::CONNABORTED, Errno::NETUNREACH, Errno::SHUTDOWN, Errno::KEYEXPIRED]
+    {
+        assert!(matches!(start_with_bad_sector(0, errno).1, Err(StoreError::Io { .. })), "{errno}");
+    }
+}
