@@ -57,6 +57,8 @@ pub struct VoterClock {
     life: Incarnation,
     count: TimeCount,
     wait: LeapWait,
+    /// The same for a step back.
+    wait_behind: LeapWait,
     began: UnixTime,
     last_unbroken: UnixTime,
 }
@@ -65,14 +67,24 @@ impl VoterClock {
     /// Begins to count from what the wall clock shows.
     pub fn start(life: Incarnation, monotonic: Moment, wall: UnixTime) -> Self {
         let count = TimeCount { monotonic, wall, seen: wall };
-        Self { life, count, wait: LeapWait::default(), began: wall, last_unbroken: wall }
+        Self {
+            life,
+            count,
+            wait: LeapWait::default(),
+            wait_behind: LeapWait::default(),
+            began: wall,
+            last_unbroken: wall,
+        }
     }
 
     /// What the voter says when its `machine` has these readings.
     pub fn tell(&mut self, machine: u32, monotonic: Moment, wall: UnixTime) -> MachineTime {
         self.count.advance(monotonic, wall);
         self.wait.note(monotonic, wall - self.count.seen);
-        if self.wait.is_over(monotonic) {
+        self.wait_behind.note(monotonic, self.count.seen - wall);
+        // The count may have begun on a clock that was ahead, and would then deny no leap up to there.
+        let was_ahead = wall < self.began || self.wait_behind.is_over(monotonic);
+        if was_ahead || self.wait.is_over(monotonic) {
             *self = Self::start(self.life, monotonic, wall);
         }
         let count = if self.wait.has_begun() {
@@ -108,6 +120,18 @@ mod tests {
     fn a_voter_denies_a_leap_until_it_has_lasted() {
         assert_eq!(word(&[(5, 1_000), (6, 9_001), (304, 9_299)]), Some(1_300));
         assert_eq!(word(&[(5, 1_000), (6, 9_001), (306, 9_301)]), None);
+    }
+
+    #[test]
+    fn a_voter_that_started_ahead_and_was_set_right_denies_the_next_leap() {
+        assert_eq!(word(&[(5, 9_000), (6, 1_001), (7, 9_002)]), Some(1_002));
+        let late = [(5, 1_100), (1_005, 2_100), (1_006, 2_001), (1_306, 2_301), (1_307, 2_402)];
+        assert_eq!(word(&late), Some(2_302));
+    }
+
+    #[test]
+    fn a_short_step_back_and_its_end_are_no_leap() {
+        assert_eq!(word(&[(5, 1_000), (1_005, 2_000), (1_006, 1_901), (1_007, 2_002)]), None);
     }
 
     #[test]

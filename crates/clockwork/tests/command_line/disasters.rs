@@ -154,6 +154,20 @@ fn a_replica_whose_replay_is_trusted_takes_over_with_every_later_payment() {
 }
 
 #[test]
+fn status_names_the_differing_replay_of_a_spare_that_is_also_the_witness() {
+    let mut harness = Harness::started(&with_a_lasting_witness());
+    make_a_replay_differ(&mut harness);
+    eventually("the disk to be given up", || {
+        (harness.run("recover give-up r1s0 --risk-acknowledged-answers").code == Some(0)).then_some(())
+    });
+    let status = eventually("the advice", || {
+        Some(harness.run("status").stdout).filter(|it| it.contains("its replay differs"))
+    });
+    assert!(!status.contains("disagree"), "{status}");
+    harness.decide(&format!("authorize --account {} --amount 1", CARD + 1)).exits(0);
+}
+
+#[test]
 fn a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay() {
     let mut harness = Harness::started(&with_a_lasting_witness().set("checkpoint_bytes_per_s", "1MiB"));
     let rows: String = (1..60_000).map(|account| format!("{account},1,0,\n")).collect();

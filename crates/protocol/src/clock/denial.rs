@@ -110,13 +110,15 @@ impl<S: Copy + Ord> Denial<S> {
 }
 
 impl<S: Copy + Ord> ClocksHeard<'_, S> {
-    /// The voters' count, if half of them or more deny a leap that the log leaves open. One wrong clock thus stops nothing.
+    /// The voters' count, if half of them or more deny a leap that the log leaves open.
     fn denial_of_voters(&self) -> Option<UnixTime> {
         let leaps = self.voters.iter().filter_map(|it| match it.count? {
             VoterCount::Leapt { from, seen } => Some((seen, from)),
             VoterCount::Unbroken { .. } => None,
         });
-        if 2 * leaps.clone().count() < self.voters.len() || Bug::VotersDenyNoLeap.is_planted() {
+        // One wrong clock must stop nothing, even while another voter is down.
+        let enough = self.voters.len().div_ceil(2).max(2).min(self.voters.len());
+        if leaps.clone().count() < enough || Bug::VotersDenyNoLeap.is_planted() {
             return None;
         }
         let (seen, from) = leaps.filter(|&(seen, _)| self.steady.has_say(seen)).max()?;
@@ -129,5 +131,35 @@ impl<S: Copy + Ord> ClocksHeard<'_, S> {
     fn may_be_behind(&self, time: UnixTime) -> bool {
         let latest = self.voters.iter().map(|it| it.time).chain(self.steady.latest()).max();
         latest.is_some_and(|it| it - time > MAX_LEAP) && !Bug::CountFromOldClocks.is_planted()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether a node that starts after an outage denies it, if so many of the voters that it hears have seen a leap.
+    fn denies(leapt: u32, heard: u32) -> bool {
+        let (from, most) = (UnixTime(0), UnixTime(0) + 3 * MAX_LEAP);
+        let voter = |it| {
+            let count = if it < leapt {
+                VoterCount::Leapt { from, seen: from }
+            } else {
+                VoterCount::Unbroken { since: most }
+            };
+            MachineTime { count: Some(count), ..MachineTime::fresh(it, most) }
+        };
+        let (steady, voters) = (&SteadyTime::<u8>::default(), &(0..heard).map(voter).collect::<Vec<_>>());
+        let heard =
+            ClocksHeard { awake: Moment(0), most, is_uncontradicted: true, steady, told: None, voters };
+        let mut denial = Denial::default();
+        denial.watch(&heard, std::iter::empty);
+        denial.denies_leap()
+    }
+
+    #[test]
+    fn one_voter_denies_a_leap_only_if_no_other_is_heard() {
+        assert!(denies(1, 1) && denies(2, 2) && denies(2, 3) && denies(2, 4));
+        assert!(!denies(0, 0) && !denies(1, 2) && !denies(1, 3) && !denies(2, 5));
     }
 }

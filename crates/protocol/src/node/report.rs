@@ -268,7 +268,7 @@ impl Node {
             poor_paths: processes(self.peers.with_path(..=Verdict::Poor)),
             unhealthy: self.report.unhealthy,
             holdup: self.holdups.current,
-            stuck: self.reconfiguration.stuck(),
+            stuck: self.reconfiguration.stuck().filter(|_| !self.is_mute),
             progress,
             log_fullness: log.map_or(0.0, |log| log.file.fullness()),
             throttle: replica

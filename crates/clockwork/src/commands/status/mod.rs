@@ -449,7 +449,7 @@ impl<'a> Overview<'a> {
             }),
             (state == State::Stalled && !unheard.is_empty())
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
-            (state == State::Diverged).then(|| match node.is_spare() && !members.contains(node) {
+            (state == State::Diverged).then(|| match node.is_spare() && !(members - status.witnesses).contains(node) {
                 true => "its replay differs; follow \"A replay differs\" in docs/operating/runbook.md".into(),
                 false => "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into(),
             }),

@@ -54,7 +54,7 @@ pub struct State {
 /// What the promises need to know of a run.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Past {
-    /// Which voters have started while the clocks were ahead.
+    /// Which voters have started since the clocks were last right.
     started_in_leap: [bool; VOTERS],
     /// Whether a leap has lasted, or a replica has started in one that nobody could tell it of.
     may_leap: bool,
@@ -138,6 +138,7 @@ impl State {
 
     fn set_error(&mut self, error: Duration) {
         (self.error, self.past.must_leap) = (error, false);
+        self.past.started_in_leap = self.past.started_in_leap.map(|it| it && !error.is_zero());
         self.pass(SECOND, 0);
     }
 
