@@ -20,7 +20,7 @@ The seeded test never gave a row a step, or corrected its hold.
 
 **Fix.** Every row without a step has a marked digest, and keeps it under any step. The shard doubts a choice against the purchase that it goes to as well, and against its resolutions even where a purchase has no record. A part's copies are counted across cards.
 
-**Tests.** The seeded histories now give rows steps. Also `the_event_of_every_row_without_a_step_shows_that_it_had_none`, `the_copy_of_a_part_on_another_card_is_another_event`, the last three tests of `testing/end_to_end/test_rows_without_steps.py`, and the scripts.
+**Tests.** The seeded histories now have steps, wrong holds and shared references, but no copy within a file. Also `the_event_of_every_row_without_a_step_shows_that_it_had_none`, `the_copy_of_a_part_on_another_card_is_another_event`, the last three tests of `testing/end_to_end/test_rows_without_steps.py`, and the scripts.
 
 **Cost.** A final row that is an exception both before and after finalizing is listed twice, as a part is, and `clear` reads the keys of both. A final row with a known reference and another note or retrieval number is an exception, where it was `done_before`.
 

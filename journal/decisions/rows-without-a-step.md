@@ -37,10 +37,11 @@ These were weighed by reasoning. Only the last was built.
 
 ## The test
 
-`crates/admin/src/clear/histories` draws 2,000 histories of 80 steps on the real ledger. Files grow, are corrected and are reordered, cards are unknown, corrected and linked, runs overlap, and an operator believes a list that may be old.
+`crates/admin/src/clear/histories` draws 2,000 histories of 80 steps on the real ledger. Files grow, are corrected and are reordered, rows gain steps, share references and name the wrong hold, cards are unknown, corrected and linked, runs overlap, and an operator believes a list that may be old.
 After each step no payment has moved money twice or against its dismissal, and each is posted, dismissed or listed. It has one shard, no upgrade and no forgotten IDs, and restates what the commands do between the real parts.
 
-Before rows could also gain a step, one run of 60,000 seeds passed, and the 2,000 caught each of these faults, which were put in one at a time.
+One run of 40,000 seeds passed. Two earlier runs had failed on histories that the test no longer draws: two holds were mistyped as the same one, which then had identical final rows in two files, and two equal payments swapped their holds, which left the file as it was.
+The test fails with the rule's first digests. Its first form, without steps, shared references or wrong holds, caught each of these faults, which were put in one at a time.
 
 | Fault | The test says |
 | --- | --- |

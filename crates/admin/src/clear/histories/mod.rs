@@ -20,7 +20,7 @@ use types::{
     Resolving, ResolvingMode, Step,
 };
 
-use self::files::{CARDS, HOLDS, Network, named_rows};
+use self::files::{CARDS, HOLDS, Network, WRONG_HOLD, named_rows};
 use self::shard::Shard;
 use super::Row;
 use crate::exceptions::{Case, Cases};
@@ -62,6 +62,11 @@ impl<'a> History<'a> {
         let mut orders = vec![Order::open(ACCOUNT, shard.new_id(), 100_000, 0, &[])];
         let place = Instruction::PlaceHold { amount: 1_000, lifetime_millis: 3_600_000, up_to: false };
         orders.extend(HOLDS.map(|hold| Order::instruct(ACCOUNT, hold, place)));
+        orders.push(Order::instruct(
+            ACCOUNT,
+            RequestId(WRONG_HOLD.0 + 1),
+            Instruction::Capture(WRONG_HOLD, 7),
+        ));
         let capture = RequestId(HOLDS[0].0 + 1);
         if random.random() {
             orders.push(Order::instruct(ACCOUNT, capture, Instruction::Capture(HOLDS[0], 7)));
@@ -185,9 +190,19 @@ impl<'a> History<'a> {
         let (payment, Exception { event, reason, card, .. }) =
             (self.payment_of[&case.key], &case.sent.exception);
         let has_asked = *reason == Outcome::ID_CONFLICT;
-        let free_step =
-            Choice::Purchase(case.sent.purchase, Step::presentment(self.random.random_range(2..99)).unwrap());
-        let choices = [Choice::Dismiss, case.own_choice(), Choice::New(self.shard.new_id()), free_step];
+        let hold = self.network.true_hold(payment);
+        let keeps_its_step = hold != case.sent.purchase && !event.has_a_name();
+        let step = if keeps_its_step {
+            event.step
+        } else {
+            Step::presentment(self.random.random_range(50..99)).unwrap()
+        };
+        let choices = [
+            Choice::Dismiss,
+            case.own_choice(),
+            Choice::New(self.shard.new_id()),
+            Choice::Purchase(hold, step),
+        ];
         let is_copy = has_asked && self.moved.contains(&payment);
         let choice = if is_copy { Choice::Dismiss } else { *choices.choose(&mut self.random).unwrap() };
         let unknown_card = card.filter(|_| case.account.is_none());
@@ -201,8 +216,12 @@ impl<'a> History<'a> {
         ));
         self.outcomes.insert(outcome.0);
         if (choice, outcome) == (Choice::Dismiss, Outcome::OK) {
-            // A row with a step may come again once any field is corrected.
-            self.dismissed.insert((payment, event.has_a_name().then_some(event.amount), unknown_card));
+            // A row with a step may come again once any field is corrected, and any row once its hold is.
+            self.dismissed.insert((
+                payment,
+                (event.has_a_name() && hold == case.sent.purchase).then_some(event.amount),
+                unknown_card,
+            ));
         }
         self.account_for(before, payment, *card, has_asked)
     }
