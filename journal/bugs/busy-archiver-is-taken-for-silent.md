@@ -11,9 +11,12 @@ each, but the test waited for the opposite division. We first weakened the test,
 next. For all that time it was silent. We have staged this, but cannot prove that it was what happened in that one run. An archiver that the host really stalls for
 5 s is still replaced, as it must be.
 
-**Fix.** The heartbeat has a thread of its own, for as long as the archiver follows the feed. A repair also stops at the next file when its term ends.
+**Fix.** The heartbeat has a thread of its own, and beats up to three more times after a term has ended. A repair also stops at the next file when its term ends.
 
-**Tests.** `an_archiver_shows_that_it_runs_while_the_work_of_its_last_term_winds_down` holds a sweep up, ends the term, and waits for three heartbeats.
+At first it beat without limit. An independent test hung one write, and that archiver kept its shard for good (`found/stuck_archiver_keeps_its_shards.py`).
+The promise of a takeover within 10 s sets the limit, so a term that takes more than about 8 s to wind down still costs a takeover.
+
+**Tests.** `an_archiver_whose_last_term_winds_down_shows_that_it_runs_but_not_for_ever` holds a sweep up, ends the term, and waits for two heartbeats and then for a takeover.
 `test_archivers.py` is again as it was in release 0.3.
 
-**Cost.** An archiver whose last term is slow to wind down keeps its shards meanwhile, and their archive waits for it.
+**Cost.** An archiver that is stuck between two terms keeps its shards for up to 3.6 s longer.

@@ -6,6 +6,8 @@ use std::time::Duration;
 pub const BETWEEN_FLUSHES: Duration = Duration::from_secs(1);
 /// How often an archiver commits although it has nothing to add, to show that it runs.
 pub const BETWEEN_HEARTBEATS: Duration = Duration::from_millis(1_200);
+/// How many of those it makes while the work of a term winds down. With [`SILENCE`], that has a stuck one replaced within 10 s.
+pub const BEATS_BETWEEN_TERMS: u8 = 3;
 /// An archiver that has committed nothing for this long loses its shards. A wrong guess costs only the work that was under way.
 pub const SILENCE: Duration = Duration::from_secs(5);
 /// An archiver that no shard has answered for this long falls silent, so that one which reaches the cluster takes over. A shard

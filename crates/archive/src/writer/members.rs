@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, HashMap};
 use std::os::unix::fs::MetadataExt;
 use std::sync::Mutex;
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU8, Ordering};
 use std::time::{Duration, Instant};
 use std::{fs, iter, process, thread};
 
@@ -17,7 +17,8 @@ use super::Writer;
 use super::work::Work;
 use crate::manifest::{Manifest, Member};
 use crate::timing::{
-    BETWEEN_FLUSHES, BETWEEN_HEARTBEATS, BETWEEN_LOOKS, BETWEEN_REFRESHES, CUT_OFF, SILENCE,
+    BEATS_BETWEEN_TERMS, BETWEEN_FLUSHES, BETWEEN_HEARTBEATS, BETWEEN_LOOKS, BETWEEN_REFRESHES, CUT_OFF,
+    SILENCE,
 };
 use crate::{ArchiveError, Result};
 
@@ -54,11 +55,14 @@ impl Writer {
         self.insist(|work| work.commit(join)).map(drop)
     }
 
-    /// Shows that this archiver runs, until it `has_ended`. This belongs to no term, as the work of one may take long to wind down.
+    /// Shows that this archiver runs, until it `has_ended`. This belongs to no term, as the work of one may take seconds to wind down.
     pub(super) fn keep_beating(&self, contact: &Contact, has_ended: &AtomicBool) {
         while !has_ended.load(Ordering::Relaxed) {
-            let is_due = self.rounds.idle_time() >= BETWEEN_HEARTBEATS && !contact.is_cut_off();
+            let is_due = self.rounds.idle_time() >= BETWEEN_HEARTBEATS
+                && !contact.is_cut_off()
+                && contact.beats_left.load(Ordering::Relaxed) > 0;
             let beat = is_due.then(|| self.commit(self.head().term, |it| Ok(self.rank_in(it).is_some())));
+            contact.beats_left.fetch_sub(matches!(beat, Some(Ok(true))).into(), Ordering::Relaxed);
             // The term's own work meets the same trouble with the place, and tells of it.
             let has_failed = matches!(beat, Some(Err(ArchiveError::Place(_))));
             thread::sleep(if has_failed { BETWEEN_REFRESHES } else { BETWEEN_LOOKS });
@@ -93,6 +97,7 @@ impl Work<'_> {
         let (writer, mut refreshed_at) = (self.writer, Instant::now());
         let mut step = || {
             thread::sleep(BETWEEN_LOOKS);
+            contact.beats_left.store(BEATS_BETWEEN_TERMS, Ordering::Relaxed);
             let is_cut_off = contact.is_cut_off();
             writer.is_cut_off.store(is_cut_off, Ordering::Relaxed);
             if refreshed_at.elapsed() < BETWEEN_REFRESHES {
@@ -159,11 +164,13 @@ pub(super) struct Contact {
     /// When any shard last answered.
     answered_at: Mutex<Instant>,
     unreached: Mutex<BTreeSet<ShardId>>,
+    /// A term that runs keeps this full. So an archiver that is stuck after one falls silent, as it reads no shard either.
+    beats_left: AtomicU8,
 }
 
 impl Contact {
     pub fn new() -> Self {
-        Self { answered_at: Mutex::new(Instant::now()), unreached: Mutex::default() }
+        Self { answered_at: Mutex::new(Instant::now()), unreached: Mutex::default(), beats_left: 0.into() }
     }
 
     pub fn is_cut_off(&self) -> bool {

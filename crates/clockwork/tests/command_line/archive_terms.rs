@@ -9,7 +9,7 @@ use client::feed::Sources;
 use serde_json::Value;
 
 use crate::archive::{serving_with_a_feed, wait_for_amounts};
-use crate::support::{CommandLine, eventually};
+use crate::support::{Background, CommandLine, eventually};
 
 /// Holds up the listing with which a term's sweep begins.
 #[derive(Debug, Default)]
@@ -32,7 +32,7 @@ impl place::Faults for SlowSweep {
 }
 
 #[test]
-fn an_archiver_shows_that_it_runs_while_the_work_of_its_last_term_winds_down() {
+fn an_archiver_whose_last_term_winds_down_shows_that_it_runs_but_not_for_ever() {
     let harness = serving_with_a_feed();
     harness.run("archive --to out --until-now").exits(0);
     wait_for_amounts(harness.path(), &[1000]);
@@ -51,13 +51,17 @@ fn an_archiver_shows_that_it_runs_while_the_work_of_its_last_term_winds_down() {
 
     // This ends the term.
     harness.run("archive expire --archive out --before 2000-01-01").exits(0);
-    let last_commit = || {
-        let names = fs::read_dir(folder.join("_commits")).ok()?.flatten().map(|it| it.path());
-        let text = fs::read_to_string(names.filter(|it| it.extension().is_some()).max()?).ok()?;
-        serde_json::from_str::<Value>(text.lines().next()?).ok()?["archivers"][0]["last_commit"].as_u64()
+    let commits = || {
+        let texts = fs::read_dir(folder.join("_commits"))
+            .unwrap()
+            .flatten()
+            .flat_map(|it| fs::read_to_string(it.path()));
+        Vec::<Value>::from_iter(texts.filter_map(|text| serde_json::from_str(text.lines().next()?).ok()))
     };
-    let before = eventually("the manifest", last_commit);
-    eventually("three heartbeats", || last_commit().filter(|&it| it >= before + 3));
+    let term = commits().iter().map(|it| it["term"].as_u64()).max().unwrap();
+    let is_heartbeat = |it: &&Value| it["term"].as_u64() == term && it["writer"] == it["archivers"][0]["id"];
+    eventually("two heartbeats", || commits().iter().filter(is_heartbeat).nth(1).map(drop));
+    Background::start(harness.path(), "archive --to out").wait_for("is silent, and others take its shards");
     sweep.may_end.set(()).unwrap();
     archiver.join().unwrap().unwrap();
 }
