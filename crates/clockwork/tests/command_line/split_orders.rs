@@ -4,7 +4,8 @@ use std::fs::{self, File};
 
 use harness::rig::Harness;
 use server::admin;
-use types::{Grid, NodeSet, ShardId};
+use storage::{FileDisk, Identity, Store};
+use types::{Grid, NodeSet, ReplicaSet, ShardId};
 
 use crate::splits::calm;
 use crate::support::{Background, CommandLine, PAIR, R0S0, command, eventually};
@@ -79,19 +80,23 @@ fn a_childs_only_witness_is_not_taken_for_a_further_replica() {
 }
 
 /// Kills everything, leaves `recruits` as they are before their first copy has ended, and starts it all with empty voters.
-fn lose_voters_beside(harness: &mut Harness, recruits: &[String]) {
+fn lose_voters_beside(harness: &mut Harness, recruits: ReplicaSet) {
     harness.kill_everything();
     harness.wipe("arbiter").unwrap();
-    for folder in recruits.iter().map(|name| harness.path().join(name).join("members/s1-replica")) {
+    let (cluster, shard) = (harness.cluster(), ShardId(1));
+    for replica in recruits.iter() {
+        let folder = harness.path().join(replica.process_name(shard)).join("members/s1-replica");
         _ = fs::remove_dir_all(&folder);
-        fs::create_dir(folder).unwrap();
+        let (disk, identity) =
+            (FileDisk::open(folder).unwrap(), Identity { cluster: cluster.id, shard, replica });
+        Store::open(disk, identity, cluster.settings, cluster.tuning, ledger::Memory::default()).unwrap();
     }
     harness.start_all().unwrap();
     eventually("the rebuild", || harness.run("recover rebuild-configuration").code.filter(|&code| code == 0));
 }
 
 /// The recruits of a split that cannot end, once every standby has a folder.
-fn recruits_of_stuck_split(harness: &Harness) -> Vec<String> {
+fn recruits_of_stuck_split(harness: &Harness) -> ReplicaSet {
     harness.decide("open --account 1 --balance 1000").exits(0);
     for spare in harness.cluster().grid.spare_ids().iter() {
         let standbys = || Some(admin::process_status(harness.cluster(), spare).ok()?.witnesses);
@@ -99,14 +104,14 @@ fn recruits_of_stuck_split(harness: &Harness) -> Vec<String> {
     }
     drop(begin_stuck_split(harness));
     let splitting = eventually("the split", || harness.configuration()?.splitting);
-    splitting.recruits.values().map(|it| it.process_name(ShardId(0))).collect()
+    splitting.recruits.values().copied().collect()
 }
 
 #[test]
 fn a_rebuild_takes_no_risk_for_recruits_that_have_yet_to_copy() {
     let mut harness = cluster();
     let recruits = recruits_of_stuck_split(&harness);
-    lose_voters_beside(&mut harness, &recruits);
+    lose_voters_beside(&mut harness, recruits);
     assert_eq!(harness.balance(), 1000);
 }
 
@@ -116,7 +121,7 @@ fn a_rebuild_frees_the_blank_recruit_of_a_cancelled_split() {
     let recruits = recruits_of_stuck_split(&harness);
     harness.run("shard split --cancel").exits(0);
     harness.run("wait --seconds 90").exits(0);
-    lose_voters_beside(&mut harness, &recruits);
+    lose_voters_beside(&mut harness, recruits);
     harness.run("wait --seconds 90").exits(0);
     assert_eq!(harness.run("shard split --all --json").exits(0).json()["shards"], 2);
 }
