@@ -13,6 +13,6 @@ With three voters nothing changes: one suspicion is all that is left there, and 
 
 **Tests.** `a_dead_voter_is_dropped_beside_one_that_cannot_call_out`. The rule also has a model now, of the shipped `Attendance` and `Voter`: `cargo xtask model --only "Rule V8"`. It tries one-way cuts, pauses, and voters that cannot call or be called,
 beginning and ending between any two surveys. It demands that most have long missed a dropped voter, that none which replies has lately reached it, and that a lost one is dropped in the end. It leaves out restarts, cluster files and stewards
-that survey at different rates, of which the seeded runs have the first two.
+that survey at different rates, of which the seeded runs have the first two. Its four searches hold in 28,655,688 states.
 
 **Cost.** None.

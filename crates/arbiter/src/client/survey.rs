@@ -138,6 +138,19 @@ impl Arbiter {
         cluster.voters.iter().zip(&answers).map(status).collect()
     }
 
+    /// The voters of the cluster file that do not answer a fresh call within [`CALL_TIMEOUT`].
+    pub fn unreached(&self) -> BTreeSet<u8> {
+        let (cluster, credentials) = (self.proposers.cluster(), &self.credentials);
+        let miss = |voter: &VoterConfig| {
+            let mut link = link_to(voter, cluster.voter_identity(), credentials);
+            message::call(&mut link, &ToVoter::Time).is_err().then_some(voter.number)
+        };
+        thread::scope(|scope| {
+            let calls: Vec<_> = cluster.voters.iter().map(|voter| scope.spawn(move || miss(voter))).collect();
+            calls.into_iter().filter_map(|call| call.join().expect("a call does not panic")).collect()
+        })
+    }
+
     /// Fetches the records on which the voters differ, and returns the newest rank of every chain.
     fn read_disputed_chains(&mut self, statuses: &[&Status]) -> BTreeMap<Chain, Rank> {
         let ranks: BTreeSet<_> =

@@ -288,3 +288,14 @@ fn the_voters_of_a_removed_replica_set_can_be_removed_without_a_restart() {
     }
     harness.run("wait --seconds 90").exits(0);
 }
+
+#[test]
+fn a_replica_that_misses_a_voter_is_shown() {
+    let mut harness = calm(3);
+    let _cut = cut_off_from(&mut harness, "r1s0", &[0]);
+    eventually("the note", || {
+        harness.run("status").stdout.contains("r1s0: it cannot reach arbiter0").then_some(())
+    });
+    let wait = || harness.run("wait --seconds 0").stderr;
+    eventually("the refusal", || wait().contains("r1s0 does not reach every voter").then_some(()));
+}

@@ -7,7 +7,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use types::{Configuration, Grid, NodeId, NodeSet, ShardId};
+use types::{Configuration, Grid, NodeId, NodeSet, Place, ShardId};
 
 /// What a command is about to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,8 +29,10 @@ pub enum Change {
 pub struct Outlook {
     /// As the cluster file has it.
     pub grid: Grid,
-    /// The machine of each node and spare.
-    pub machines: BTreeMap<NodeId, u32>,
+    /// Where each node and spare is.
+    pub places: BTreeMap<NodeId, Place>,
+    /// Whether every answer must be in two sites.
+    pub spans_sites: bool,
     /// The spares that can become replicas.
     pub spares_with_room: NodeSet,
     /// As a quorum of the voters has them.
@@ -52,6 +54,8 @@ pub struct Voters {
     pub running: BTreeSet<u8>,
     /// Those that every record names, each with the voters that do not reach it.
     pub named: BTreeMap<u8, BTreeSet<u8>>,
+    /// The nodes and spares that do not reach some, each with those.
+    pub unreached: BTreeMap<NodeId, BTreeSet<u8>>,
 }
 
 /// Why a change would do harm.
@@ -60,7 +64,7 @@ pub struct Voters {
 pub enum Harm {
     /// No member of the shard would be a replica.
     NoReplica(ShardId),
-    /// Its members and standbys would be on fewer machines than every answer needs.
+    /// Its members and standbys would be on fewer machines, or in fewer sites, than every answer needs.
     TooFewCopies { shard: ShardId, left: usize, needed: usize },
     /// A router reaches none of the replicas that stay in some shard.
     Unreached { router: NodeId, replicas: Box<NodeSet> },
@@ -68,6 +72,8 @@ pub enum Harm {
     TooFewReplicas { shard: ShardId, needed: u8, away: Box<NodeSet> },
     /// The children of splits would lack so many spares, for their new replicas or as their witnesses.
     TooFewSpares(usize),
+    /// This process would have to go on without reaching most of the voters.
+    CutOff(NodeId),
     /// The voters that would serve are no majority of the seats.
     NoQuorum { voter: u8, serving: usize, seats: usize },
     /// They are one, but a further failure would end it, which it would not now.
@@ -89,7 +95,8 @@ pub fn weigh(outlook: &Outlook, change: Change) -> Result<(), Harm> {
 impl Outlook {
     /// A process that the cluster file lacks counts as a machine of its own.
     fn count_machines(&self, processes: NodeSet) -> usize {
-        BTreeSet::from_iter(processes.iter().map(|it| self.machines.get(&it).ok_or(it))).len()
+        BTreeSet::from_iter(processes.iter().map(|it| self.places.get(&it).map(|it| it.machine).ok_or(it)))
+            .len()
     }
 
     fn answers_without(&self, configuration: &Configuration, leaving: NodeSet) -> Result<(), Harm> {
@@ -102,9 +109,17 @@ impl Outlook {
         if replicas.is_empty() {
             return Err(Harm::NoReplica(shard));
         }
+        let is_cut_off = |it: &NodeId| {
+            self.voters.unreached.get(it).is_some_and(|it| 2 * it.len() >= self.voters.seats.len())
+        };
+        if let Some(replica) = replicas.iter().find(is_cut_off) {
+            return Err(Harm::CutOff(replica));
+        }
         let standbys = replicas.iter().find_map(|it| self.standbys.get(&it)).copied().unwrap_or_default();
-        let (left, needed) =
-            (self.count_machines((members | standbys) - leaving), configuration.settings.min_copies.into());
+        let needed = configuration.settings.min_copies.into();
+        let places = ((members | standbys) - leaving).iter().filter_map(|it| self.places.get(&it).copied());
+        let unplaced = (((members | standbys) - leaving) - self.grid.with_disks()).len();
+        let left = Place::copies(places, needed, self.spans_sites) + unplaced;
         if left < needed {
             return Err(Harm::TooFewCopies { shard, left, needed });
         }
@@ -146,11 +161,19 @@ impl Voters {
         let serving = others.filter(|(_, missed_by)| missed_by.iter().all(|&it| it == voter)).count();
         let seats = self.seats.len();
         let outlast_one = |serving: usize, seats: usize| 2 * (serving - 1) > seats;
+        let is_most = |voters: usize| 2 * voters > seats;
+        let loses_quorum = |(_, missed): &(&NodeId, &BTreeSet<u8>)| {
+            let reached = || self.named.keys().filter(|it| !missed.contains(it));
+            let others = reached().filter(|&&it| it != voter).count();
+            !missed.contains(&voter) && is_most(others + 1) && !is_most(others)
+        };
         if !self.running.contains(&voter) {
             Ok(())
-        } else if 2 * serving <= seats {
+        } else if !is_most(serving) {
             Err(Harm::NoQuorum { voter, serving, seats })
-        } else if is_for_good && self.named.contains_key(&voter) && !outlast_one(serving, seats - 1) {
+        } else if let Some((&process, _)) = self.unreached.iter().find(loses_quorum) {
+            Err(Harm::CutOff(process))
+        } else if is_for_good && !outlast_one(serving, seats - 1) {
             Err(Harm::NoVoterToSpare { voter, serving, seats: seats - 1 })
         } else {
             Ok(())
@@ -178,21 +201,47 @@ mod tests {
         let named = (0..voters).map(|it| (it, BTreeSet::new())).collect();
         Outlook {
             grid: GRID,
-            machines: GRID.with_disks().iter().zip(0..).collect(),
+            places: GRID.with_disks().iter().map(|it| (it, Place::of_its_own(it))).collect(),
+            spans_sites: true,
             spares_with_room: GRID.spare_ids(),
             configurations: vec![configuration],
             standbys: [(NodeId(0), NodeSet::only(NodeId::spare(1)))].into(),
             unheard: BTreeMap::new(),
-            voters: Voters { seats: (0..5).collect(), running: (0..voters).collect(), named },
+            voters: Voters {
+                seats: (0..5).collect(),
+                running: (0..voters).collect(),
+                named,
+                unreached: BTreeMap::new(),
+            },
         }
     }
 
     #[test]
-    fn a_witness_may_leave_only_for_a_standby_on_another_machine_than_the_replica() {
+    fn a_witness_may_leave_only_for_a_standby_apart_from_the_replica() {
         let (mut outlook, drain) = (outlook(5), Change::Drain(NodeSet::only(NodeId::spare(0))));
         assert_eq!(weigh(&outlook, drain), Ok(()));
-        outlook.machines.insert(NodeId::spare(1), outlook.machines[&NodeId(0)]);
-        assert_eq!(weigh(&outlook, drain), Err(Harm::TooFewCopies { shard: SHARD, left: 1, needed: 2 }));
+        let (own, replicas) = (outlook.places[&NodeId::spare(1)], outlook.places[&NodeId(0)]);
+        for place in [Place { machine: replicas.machine, ..own }, Place { zone: replicas.zone, ..own }] {
+            outlook.places.insert(NodeId::spare(1), place);
+            assert_eq!(weigh(&outlook, drain), Err(Harm::TooFewCopies { shard: SHARD, left: 1, needed: 2 }));
+        }
+    }
+
+    #[test]
+    fn no_change_leaves_a_replica_without_most_of_the_voters() {
+        let (mut outlook, cut_off) = (outlook(5), Err(Harm::CutOff(NodeId(0))));
+        outlook.voters.unreached.insert(NodeId(0), [0, 1].into());
+        assert_eq!(weigh(&outlook, Change::ReplaceVoter(1)), Ok(()));
+        assert_eq!(weigh(&outlook, Change::ReplaceVoter(2)), cut_off);
+        outlook.voters.unreached.insert(NodeId(0), [0, 1, 2].into());
+        assert_eq!(weigh(&outlook, Change::Drain(NodeSet::only(NodeId::spare(0)))), cut_off);
+    }
+
+    #[test]
+    fn beside_a_dead_voter_one_that_only_the_operator_misses_is_not_removed() {
+        let mut outlook = outlook(3);
+        outlook.voters.running.insert(3);
+        assert!(matches!(weigh(&outlook, Change::RemoveVoter(3)), Err(Harm::NoVoterToSpare { .. })));
     }
 
     #[test]

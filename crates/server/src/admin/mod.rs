@@ -2,10 +2,12 @@
 //! which blocks for at most [`CALL_TIMEOUT`].
 
 mod lineup;
+mod reach;
 pub(crate) mod service;
 mod shards;
 pub mod survey;
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use config::{Address, Cluster};
@@ -22,6 +24,7 @@ use types::fault_injection::Faults;
 use types::{Budgets, Configuration, Epoch, MemberId, NodeId, NodeSet, ShardId, Version, Versions};
 
 pub use self::lineup::Lineup;
+pub use self::reach::unreached_voters;
 pub use self::shards::Shards;
 pub use crate::datagrams::DatagramStats;
 
@@ -286,6 +289,8 @@ enum Request {
     KnownSpares,
     /// From version 16 on: a `Split` that holds only in this epoch.
     SplitIn(Epoch, ShardId, #[serde(with = "types::node_list")] NodeSet),
+    /// From version 16 on.
+    UnreachedVoters,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -301,6 +306,7 @@ enum Reply {
     Release(Release),
     Space(Space),
     KnownSpares(u16),
+    UnreachedVoters(BTreeSet<u8>),
 }
 
 /// What the node is doing.

@@ -98,6 +98,9 @@ impl AdminService {
                 free_memory: net::host::free_memory(),
                 free_disk: self.free_disk()?,
             })),
+            Request::UnreachedVoters => Some(Reply::UnreachedVoters(
+                arbiter::connect(&self.directory.cluster(), self.credentials.clone()).unreached(),
+            )),
             Request::KnownSpares => Some(Reply::KnownSpares(self.directory.grid().spares)),
             Request::Split(child, spares) | Request::SplitIn(_, child, spares) => {
                 tracing::info!("{operator} asks for a split, whose child is to be shard {}", child.0);

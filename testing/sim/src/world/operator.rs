@@ -38,7 +38,8 @@ impl World {
         let (grid, spares) = (self.grid(), self.parameters.spares);
         let outlook = Outlook {
             grid,
-            machines: grid.with_disks().iter().map(|it| (it, spares.place_of(grid, it).machine)).collect(),
+            spans_sites: self.parameters.tuning.spans_sites(),
+            places: grid.with_disks().iter().map(|it| (it, spares.place_of(grid, it))).collect(),
             spares_with_room: grid.spare_ids().filter(|it| spares.without_room != Some(it)),
             configurations: self.shards().iter().map(|it| self.configuration(it).clone()).collect(),
             standbys: grid

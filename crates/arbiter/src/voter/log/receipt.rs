@@ -50,7 +50,7 @@ impl Receipts {
     /// Uses up the last receipt. Returns the lives of which a log with this `digest` has forgotten nothing.
     pub fn redeem(&self, digest: Digest) -> Vec<Incarnation> {
         let receipt = self.take().ok().flatten();
-        remove_expired();
+        _ = remove_expired();
         receipt.filter(|it| it.digests.contains(&digest)).map_or_else(Vec::new, |it| it.lives)
     }
 
@@ -98,12 +98,14 @@ fn inode_of(file: &File) -> io::Result<(u64, u64)> {
     file.metadata().map(|it| (it.dev(), it.ino()))
 }
 
-/// A voter that never starts again leaves its last receipt behind.
-fn remove_expired() {
-    for entry in fs::read_dir(MEMORY).into_iter().flatten().flatten() {
-        let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
+/// A voter that never starts again leaves its last receipt behind. Ages go by the kernel's clock, which all voters here share.
+fn remove_expired() -> io::Result<()> {
+    let now = tempfile::tempfile_in(MEMORY)?.metadata()?.modified()?;
+    for entry in fs::read_dir(MEMORY)?.flatten() {
+        let age = || now.duration_since(entry.metadata().ok()?.modified().ok()?).ok();
         if entry.file_name().to_string_lossy().starts_with(PREFIX) && age() > Some(RECEIPT_LIFETIME) {
             _ = fs::remove_file(entry.path());
         }
     }
+    Ok(())
 }

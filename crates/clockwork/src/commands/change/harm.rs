@@ -35,9 +35,15 @@ pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<Node
     let asked = (((members & grid.with_disks()) | grid.entry_points()) - touched).filter(|_| loses_member);
     let reports = survey(asked, |process| admin::process_status(cluster, process).ok());
     let reports = || reports.iter().filter_map(|(process, report)| Some((*process, report.as_ref()?)));
+    let callers = if voters.is_empty() {
+        reports().map(|(process, _)| process).collect::<NodeSet>() & members
+    } else {
+        grid.with_disks()
+    };
     let outlook = Outlook {
         grid,
-        machines: grid.with_disks().iter().map(|it| (it, cluster.place_of(it).machine)).collect(),
+        spans_sites: cluster.tuning.spans_sites(),
+        places: grid.with_disks().iter().map(|it| (it, cluster.place_of(it))).collect(),
         spares_with_room: grid.spare_ids().filter(|it: NodeId| !cluster.node(it).is_witness_only),
         configurations,
         standbys: reports()
@@ -47,17 +53,19 @@ pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<Node
             .filter(|(process, it)| it.is_serving && grid.entry_points().contains(*process))
             .map(|(process, it)| (process, it.forwarder.unheard_replicas))
             .collect(),
-        voters: voters_of(&voters),
+        voters: voters_of(cluster, &voters, callers),
     };
     weigh(&outlook, change).map_err(|harm| explain(cluster, touched, harm))?;
     Ok(members & touched)
 }
 
-fn voters_of(all: &[VoterStatus]) -> Voters {
+/// `callers` are the processes whose reach matters.
+fn voters_of(cluster: &Cluster, all: &[VoterStatus], callers: NodeSet) -> Voters {
     let answering = || all.iter().filter(|it| it.state != VoterState::Down);
     let named = all.iter().filter(|it| matches!(it.state, VoterState::Serving | VoterState::CutOff));
     Voters {
-        seats: all.iter().map(|it| it.number).chain(arbiter::unlisted_voters(all)).collect(),
+        unreached: admin::unreached_voters(cluster, callers),
+        seats: cluster.voters.iter().map(|it| it.number).chain(arbiter::unlisted_voters(all)).collect(),
         running: answering().flat_map(|it| it.roll.heard.iter().copied().chain([it.number])).collect(),
         named: named.map(|it| (it.number, it.missed_by.iter().copied().collect())).collect(),
     }
@@ -72,8 +80,8 @@ fn explain(cluster: &Cluster, leaving: NodeSet, harm: Harm) -> anyhow::Error {
             shard.0
         ),
         Harm::TooFewCopies { shard, left, needed } => anyhow!(
-            "without {without}, shard {} would have {left} replicas or witnesses and needs {needed}, each on a machine of its own; \
-             nothing was changed, so bring back another replica or a spare first, or add one",
+            "without {without}, shard {} would have {left} replicas or witnesses and needs {needed}, each on a machine of its own \
+             and not all in one site; nothing was changed, so bring back another replica or a spare first, or add one",
             shard.0
         ),
         Harm::Unreached { router, replicas } => anyhow!(
@@ -89,6 +97,10 @@ fn explain(cluster: &Cluster, leaving: NodeSet, harm: Harm) -> anyhow::Error {
         Harm::TooFewSpares(lacking) => anyhow!(
             "nothing was changed, as each shard that comes from a split needs a spare for its new replica, and must keep its witnesses; \
              add {lacking} on further machines with `clockwork spares add` first"
+        ),
+        Harm::CutOff(process) => anyhow!(
+            "nothing was changed, as {} would not reach a quorum of the voters; first check its cluster file and the network",
+            cluster.grid.name(process)
         ),
         Harm::NoQuorum { voter, serving, seats } => anyhow!(
             "nothing was changed, as only {serving} of {seats} voters would serve without {}; see `clockwork status`",

@@ -106,6 +106,12 @@ impl Timeout {
 
 /// These are no part of being whole, since a restart with another cluster file is one of the cures.
 fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
+    if let Some((process, _)) = admin::unreached_voters(cluster, cluster.grid.with_disks()).pop_first() {
+        anyhow::bail!(
+            "{} does not reach every voter; check its cluster file and the network",
+            cluster.grid.name(process)
+        );
+    }
     for (node, report) in survey(cluster.grid.with_disks(), |node| admin::process_status(cluster, node)) {
         let Some(status) = report?.status else { continue };
         // An operator lets go of old disks once the wait has ended.

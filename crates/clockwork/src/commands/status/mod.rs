@@ -60,7 +60,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         say!("{}\n\n{}", overview.heading(), overview.table(cluster.grid.processes()));
         let extremes = (overview.ids.len() > 1).then(|| overview.extremes()).filter(|it| !it.is_empty());
-        let notes = [overview.notes(), extremes.into_iter().collect()].concat();
+        let notes =
+            [overview.notes(), overview.notes_on_unreached_voters(), extremes.into_iter().collect()].concat();
         if !notes.is_empty() {
             say!("\n{}", notes.join("\n"));
         }

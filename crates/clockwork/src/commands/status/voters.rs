@@ -3,6 +3,7 @@
 use arbiter::{VoterState, VoterStatus};
 use config::VoterConfig;
 use serde_json::{Value, json};
+use server::admin;
 
 use super::Overview;
 
@@ -80,5 +81,25 @@ format!("no shard can fail over: {error}"),
             )
         });
         self.each_voter().filter_map(note).chain(unlisted).collect()
+    }
+
+    /// Every replica dials every voter for these, so they are not for a large cluster, nor for a program that polls.
+    pub(super) fn notes_on_unreached_voters(&self) -> Vec<String> {
+        let replicas = self.nodes.iter().filter(|(_, found)| found.is_ok()).map(|&(node, _)| node);
+        let cuts = admin::unreached_voters(self.cluster, replicas.collect()).into_iter().filter_map(
+            |(node, missed)| {
+                let running =
+                    self.voters.iter().filter(|it| it.error.is_none() && missed.contains(&it.number));
+                let names: Vec<_> = running.map(|it| config::voter_name(it.number)).collect();
+                let node = self.cluster.grid.name(node);
+                (!names.is_empty()).then(|| {
+                    format!(
+                        "{node}: it cannot reach {}; check its cluster file and the network",
+                        names.join(", ")
+                    )
+                })
+            },
+        );
+        cuts.collect()
     }
 }
