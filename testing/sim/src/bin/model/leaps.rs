@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use protocol::clock::{ClocksHeard, Denial, SteadyTime};
 use stateright::{Model, Property};
-use types::planted::{Bug, plant};
+use types::planted::Bug;
 use types::time_count::{LEAP_WAIT, MAX_LEAP};
 use types::{Incarnation, MachineTime, Moment, UnixTime, VoterClock};
 
@@ -29,6 +29,7 @@ const STEPS: [Duration; 2] = [Duration::from_secs(9), Duration::from_secs(691_20
 pub struct Leaps {
     /// How many steps of a run may be other than [`Step::Watch`].
     pub events: u8,
+    #[cfg_attr(not(test), expect(dead_code, reason = "only tests can plant one"))]
     pub bug: Option<Bug>,
 }
 
@@ -204,7 +205,8 @@ impl Model for Leaps {
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
-        plant(self.bug);
+        #[cfg(test)]
+        types::planted::plant(self.bug);
         let mut next = state.clone();
         next.events += u8::from(!matches!(step, Step::Watch { .. }));
         match step {
