@@ -47,6 +47,7 @@ Independent readers named most of these.
 | Fourteen scenarios, the random runs and four chaos scenarios have an operator give up an empty folder. | `cold_start_with_an_empty_disk` and seven scenarios assert the wait first. | The other seven were left as they are. Three models use a damaged folder for an empty one, which allows more, so they never try that wait. |
 | `clock-set-back-behind-closed-slots` steps by 9 s, and not by an hour. | `clocks-leap-an-hour-and-back-while-idle` is the old script. | It passes with the old bug planted, as a leap no longer closes an hour of slots. `survivor-wakes-beside-the-arbiter` and the random runs have an operator accept the time, as Rule 5 now demands. |
 | `only-witness-has-no-room-to-save` and `witness-without-room-misses-its-successor` have lower rates. | Their old scripts are back, with `-before-finalizing` in their names, and catch the same planted bugs. | Records of results take space in the log, which is also why other scenarios have larger witnesses. With them, at the old rate, seed 9 of the second throttles while the spare takes over. |
+| Where `long-outage` suspends every voter's host, their kernels now know of it. | | Otherwise it is the same as a false leap of all clocks, which must be denied. |
 | No test asserted `stretch_stranded`. | `stranded-stretch-is-told-before-finalizing` is the old script. Only that version raises it. | |
 | The storage tests log under the old rules, and so without records of results. | `a_recovery_feeds_every_recorded_result_and_none_that_is_unchecked_or_differs` has them, through power cuts. | The others keep the old rules. |
 | The checker took two old rules for the whole of a run that spans an upgrade. | The simulator and the chaos scenarios tell it the slot after which only the new rules pass. | |

@@ -260,7 +260,7 @@ def test_an_edge_that_cannot_compare_its_key_is_ready_only_until_it_misses_every
         curl.decide("PUT", 1, body={"balance": 10_000, "currency": 978})
         numbers = [link(curl, 1)[0] for _ in range(100)]
         # The first link is the key's fingerprint.
-        shard = int(cluster.changes()[0]["place"]) >> 32
+        shard = next(int(it["place"]) >> 32 for it in cluster.changes() if it["kind"] == "link_card")
         for node in cluster.nodes_once_serving():
             if node["shard"] == shard:
                 os.kill(node["pid"], signal.SIGKILL)

@@ -21,6 +21,8 @@ const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
 
 /// A key that cannot be compared, as a shard is down, is taken for a wrong one once it has missed so many cards and found none.
 const MOST_MISSES: usize = 16;
+/// It gets another chance after this long, since those cards may have been unknown to every key.
+const MISSES_COUNT_FOR: Duration = Duration::from_secs(10);
 
 /// An edge's card key, and what the ledger has said of it.
 #[derive(Debug)]
@@ -39,6 +41,7 @@ struct State {
     next_comparison: Option<Instant>,
     /// The first cards that the key has missed. `None` once it has found one.
     missed: Option<BTreeSet<CardId>>,
+    last_miss: Instant,
 }
 
 impl State {
@@ -48,6 +51,7 @@ impl State {
             fit: None,
             next_comparison: Some(Instant::now()),
             missed: Some(BTreeSet::new()),
+            last_miss: Instant::now(),
         }
     }
 
@@ -56,7 +60,15 @@ impl State {
             self.missed = None;
         } else if let Some(missed) = self.missed.as_mut().filter(|it| it.len() < MOST_MISSES) {
             missed.insert(found.id);
+            self.last_miss = Instant::now();
         }
+    }
+
+    fn verdict(&mut self, now: Instant) -> Option<KeyFit> {
+        if self.seems_wrong() && now > self.last_miss + MISSES_COUNT_FOR {
+            self.missed = Some(BTreeSet::new());
+        }
+        self.fit.or(self.seems_wrong().then_some(KeyFit::Wrong))
     }
 
     fn seems_wrong(&self) -> bool {
@@ -87,8 +99,7 @@ impl Cards {
     /// The same, for a load balancer. Until there has been a comparison, the cards are all that tells.
     pub(crate) fn probe(&self) -> Option<KeyFit> {
         self.is_probed.store(true, Relaxed);
-        let state = self.state();
-        state.fit.or(state.seems_wrong().then_some(KeyFit::Wrong))
+        self.state().verdict(Instant::now())
     }
 
     /// Keeps the key in step with its file and with the ledger. Cards cannot see to that, as an edge that is not ready gets none.

@@ -103,9 +103,11 @@ async fn read_requests(
 /// Until an upgrade is finalized, the ledger takes no least part, and so may approve less than the merchant's minor unit.
 async fn decide(mut task: Task, draft: &Draft, caller: &Caller) -> Ending {
     let mut ending = perform(&task, caller).await;
-    if ending.reply.outcome() == Outcome::INVALID && task.annotations.get().least_part > 0 {
+    if task.annotations.get().least_part > 0 {
         task.annotations = EncodedAnnotations::new(&Annotations { least_part: 0, ..task.annotations.get() });
-        ending = perform(&task, caller).await;
+        if ending.reply.outcome() == Outcome::INVALID {
+            ending = perform(&task, caller).await;
+        }
     }
     if draft.approves_nothing(&ending) { decline_after_all(task, caller).await } else { ending }
 }

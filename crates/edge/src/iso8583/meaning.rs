@@ -98,7 +98,7 @@ pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option
     // A reversal's event has neither its amount nor a digest of its terminal, and its ID would have stood for those.
     let origin = read.filter(|it| it.class == EventClass::Reversal && named.is_none());
     let origin = origin.map(|_| format!(", of {amount}, from {:016x}", digest(shown)));
-    let name = String::from_iter([trace, time, details, origin].into_iter().flatten());
+    let name = String::from_iter([trace, details.or(time), origin].into_iter().flatten());
     let digest = garbled.map_or_else(|| digest(shown), |bytes| SECRET.hash_one(bytes));
     let exception = Exception {
         event: read.unwrap_or(Event { is_refund, digest, ..Event::new(step, class, amount.cast_signed()) }),

@@ -176,6 +176,15 @@ fn advices_without_an_id_or_a_time_of_sending_are_told_apart_by_their_details() 
 }
 
 #[test]
+fn the_longest_name_of_a_message_leaves_room_in_its_note_for_any_objection() {
+    for time in [ABSENT, "0000000000", "0104071500"] {
+        let fields = [(62, ABSENT), (4, "999999999999"), (7, time), (37, "000000000001")];
+        let note = reported(&encoded(420, "P01", &fields)).1.note;
+        assert!(note.find(": ").unwrap() + 2 + 25 <= Exception::MAX_NOTE_BYTES, "{note}");
+    }
+}
+
+#[test]
 fn an_unreadable_advice_is_shown_with_its_amounts_own_currency_and_its_direction() {
     let shown = |more: &[(u8, &str)]| {
         let (task, it) = reported(&encoded(220, "P01", &[&[(54, "0040978C000000000500")], more].concat()));
