@@ -76,7 +76,9 @@ impl State {
                 Choice::Dismiss => is_alike && it.event.amount == sent.event.amount,
                 _ => is_alike || (it.event.step == sent.event.step && !has_no_step(sent)),
             };
-            counts && it.event.class == EventClass::Row && it.event != sent.event
+            // A purchase has one direction, so a refund that came under a sale's ID is no version of the row of any of its steps.
+            let is_anothers = !has_no_step(sent) && record.is_refund() == Some(!it.event.is_refund);
+            counts && !is_anothers && it.event.class == EventClass::Row && it.event != sent.event
         };
         sent.event.class == EventClass::Row
             && (record.doubts(sent) || self.resolutions.of_purchase(account, id).any(may_be))

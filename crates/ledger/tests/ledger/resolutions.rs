@@ -98,6 +98,27 @@ fn a_dismissal_binds_before_its_account_exists_but_neither_a_corrected_currency_
 }
 
 #[test]
+fn a_resolved_refund_under_a_sales_id_casts_no_doubt_on_the_row_of_the_sales_step() {
+    for (step, digest) in [(Step::P01, 0), (Step::UNNUMBERED, types::RowName::File(1).digest(0))] {
+        let shard = &mut shard(Settings::default(), 1);
+        let refund = Event { is_refund: true, digest, ..Event::new(step, Row, 2) };
+        shard.ask(&event_of(1, id(1), Event::new(Step::P01, Advice, 7), EUROS));
+        let (exception, choice) = (Exception::new(refund, Outcome::ID_CONFLICT), Choice::New(id(2)));
+        assert_eq!(shard.ask(&choose_for(1, id(1), &exception, choice)).balance, 95);
+        let sale = shard.ask(&event_of(1, id(1), row(7), EUROS));
+        assert_eq!((sale.outcome, sale.balance), (Outcome::OK, 95));
+    }
+}
+
+#[test]
+fn a_row_that_was_posted_elsewhere_casts_doubt_on_another_of_its_step() {
+    let shard = &mut shard(Settings::default(), 1);
+    shard.ask(&event_of(1, id(1), Event::new(Step::A01, Request, 5), EUROS));
+    assert_eq!(shard.ask(&choose(1, id(1), row(5), Choice::New(id(2)))).outcome, Outcome::OK);
+    assert_eq!(shard.ask(&event_of(1, id(1), row(6), EUROS)).outcome, Outcome::ID_CONFLICT);
+}
+
+#[test]
 fn a_remedy_that_would_do_nothing_keeps_no_choice() {
     let shard = &mut shard(Settings::default(), 1);
     let (advice, reversal) = (Event::new(Step::P01, Advice, 5), Event::new(Step::P01, Reversal, 40));
