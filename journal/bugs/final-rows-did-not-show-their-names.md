@@ -24,4 +24,4 @@ The seeded test never gave a row a step, or corrected its hold.
 
 **Cost.** A final row that is an exception both before and after finalizing is listed twice, as a part is, and `clear` reads the keys of both. A final row with a known reference and another note or retrieval number is an exception, where it was `done_before`.
 
-**Limit,** from reading the code. A final row with a reference, or a row with a step, is one event on any card. So if it is dismissed under one unknown card, and that card is then linked to its account, it is dismissed under the account's other cards too.
+**Limit,** from reading the code. A final row with a reference, or a row with a step, is one event on any card. So if it is dismissed under one unknown card, and that card is then linked to its account, it is dismissed under the account's other cards too. [A test has since shown that](dismissed-copy-drops-its-original.md), also for a part in two files.
