@@ -45,7 +45,8 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
-            doubts_rules: shared.is_version_in_doubt(),
+            // After a pause, this thread may run before the core has raised the doubt.
+            doubts_rules: !shared.core_is_alive(now) || shared.is_version_in_doubt(),
             rules: shared.version_in_use().map(Version::rules),
         }
     }

@@ -170,4 +170,6 @@ fn a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyo
         sessions.advance(Moment(0), &mut Nothing, &mut Nothing);
         assert_eq!((shared.stats().invalid, shared.stats().unavailable), so_far);
     }
+    sessions.advance(Moment(0) + Duration::from_millis(500), &mut Nothing, &mut Nothing);
+    assert_eq!((shared.stats().invalid, shared.stats().unavailable), (2, 2), "the core has been silent");
 }
