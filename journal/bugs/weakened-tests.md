@@ -38,7 +38,6 @@ That fall is larger than chance would suggest, and five traces showed no cause f
 
 Independent readers named most of these.
 
-
 | What was lost | Its successor | What does not come back |
 | --- | --- | --- |
 | `power_cuts_lose_nothing.py`, `scrub_never_repairs_the_log_file.py` and `runbook_discards_the_sound_replica.py` expected a cold start beside an empty folder. | Each asserts that the shard waits for that folder, gives it up, and then demands every answer. The power cuts give up only disks that they destroyed, so a folder that a cut has harmed still fails them. | The start without an operator. |
@@ -55,3 +54,11 @@ Independent readers named most of these.
 | `query_silently_misses_a_shard.py` checks the guide's query, and not a plain one. | | Each shard has its own progress, so a query must read `_coverage.json`. |
 | The test of unknown answers pauses one shard at a time. | | An edge without a card key [asks one shard first](keyless-edge-takes-silence-for-no-key.md). The test still sees both listeners answer as unknown. |
 | `one_hold_with_many_captures_stops_exceptions_and_clear.py` could not set its stage. | It holds unchanged, now that [bursts are taken](burst-on-long-purchases-is-refused.md). | |
+
+These have no stricter successor yet:
+
+- `second-source-hides-a-gap` copies at 384 KiB a second, not 256. Both `rule-18` scenarios have witnesses of 6 MiB, not 4, and no planted bug. Their old scripts could return as runs before finalizing.
+- `power_cuts_lose_nothing.py` lets an operator give up a destroyed folder at every stage. It should do so only if every member had stopped.
+- `running_voters_bear_out_no_suspension.py` would now pass by the boot clock alone.
+- The simulator's `give-up` now gives up a process's witness too.
+- Three scripts of `found/` follow the mended manual, and not the one against which they first failed: `going_back_after_finalizing_stops_the_archive.py`, `runbook_for_a_late_reader_shuts_the_live_archive.py` and `runbook_for_a_differing_replay_loses_every_later_payment.py`.

@@ -23,13 +23,21 @@ def eventually(what, found):
     return value
 
 
+def status_of(pid):
+    try:
+        return Path(f"/proc/{pid}/status").read_text(errors="replace")
+    except OSError:
+        return ""
+
+
 def has_ended(pid):
     """For another's child, which nobody may reap."""
-    try:
-        status = Path(f"/proc/{pid}/status").read_text()
-    except OSError:
-        return True
-    return "\tZ (zombie)" in status and "Threads:\t1\n" in status
+    status = status_of(pid)
+    return not status or ("\tZ (zombie)" in status and "Threads:\t1\n" in status)
+
+
+def children_of(parent):
+    return [it.name for it in Path("/proc").glob("[0-9]*") if f"\nPPid:\t{parent}\n" in status_of(it.name)]
 
 
 class Background:
@@ -75,8 +83,11 @@ class Cluster:
         return self
 
     def __exit__(self, *_):
+        # The children of `dev` end after it, and the next cluster in this folder needs their locks and ports.
+        children = children_of(self.dev.process.pid)
         for background in self.started:
             background.kill()
+        eventually("the cluster's end", lambda: all(map(has_ended, children)))
 
     def start(self, line, log="info", through=()):
         self.started.append(Background(self.folder, line.split(), log, through))

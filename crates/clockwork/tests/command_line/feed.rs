@@ -367,23 +367,38 @@ fn a_wait_gives_up_while_the_nodes_read_a_long_feed() {
 
 #[test]
 fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
+    let (mut harness, _spare) =
+        (0..5).find_map(|_| with_a_recruit_admitted_early()).expect("no member ever lacked the older feed");
+    harness.start(R1S0).unwrap();
+    eventually("the old node", || {
+        harness.run("status").stdout.contains("keeps its disk until the members have its feed").then_some(())
+    });
+    harness.run(&format!("move {}", elsewhere(&harness, R1S0))).fails_with("r1s0 has lost its place");
+}
+
+/// Has spare0 replace r1s0 before it has the older feed. That takes its word reaching r0s0 within the few milliseconds in which that
+/// restarts, so it may fail.
+fn with_a_recruit_admitted_early() -> Option<(Harness, Background)> {
     let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "2MiB").set("log_bytes", "1MiB");
     let mut harness = Harness::started(&layout.set("replace_after_millis", 5_000));
     load(harness.path(), "--rate 10000 --seconds 3");
     harness.kill("spare0");
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
-    let mut spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
+    let spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
     harness.kill(R1S0);
-    // A restart has the recruit admitted before it has the older feed.
-    spare.wait_for("recovered from disk");
+    let is_the_recruits = |line: &str| line.contains("caught up with") && !line.contains("witness_of");
+    eventually("the recruit to catch up", || spare.output().lines().any(is_the_recruits).then_some(()));
     harness.kill(R0S0);
     harness.start(R0S0).unwrap();
-    let says = |harness: &Harness, words| harness.run("status").stdout.contains(words).then_some(());
-    eventually("the replacement", || says(&harness, "spare0: it has yet to fetch the older feed"));
-    harness.start(R1S0).unwrap();
-    eventually("the old node", || says(&harness, "keeps its disk until the members have its feed"));
-    harness.run(&format!("move {}", elsewhere(&harness, R1S0))).fails_with("r1s0 has lost its place");
+    status_when(harness.path(), "the replacement", |status| {
+        let shard = &status["shards"][0];
+        status["serving"] == true
+            && shard["members"] == json!(["r0s0", "spare0"])
+            && shard["witnesses"] == json!([])
+    });
+    let is_short = |_| harness.run("status").stdout.contains("spare0: it has yet to fetch the older feed");
+    (0..10).any(is_short).then_some((harness, spare))
 }
 
 /// Gives r1s0 a new disk, and has it take minutes to fetch the feed that r0s0 has.
