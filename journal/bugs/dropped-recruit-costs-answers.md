@@ -1,6 +1,6 @@
 # An accepted loss gave up answers that the witness had
 
-Severity: lost data. Status: fixed. Date: 2027-01-09.
+Severity: lost data. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** An independent test of replacements.
 
@@ -12,6 +12,7 @@ entries, yet an accepted loss may go on from its log.
 
 **Fix.** Such a replica catches up from a witness while it hears no member replica and no open epoch, and `accept-loss` waits for that. The model already let any joiner fetch.
 The shard still needs the operator, as no listed replica is left. A replica that does not hear the witness cannot fetch, and is not waited for.
+Answers are still lost if [only a retired witness continues its log](dropped-recruit-ignores-a-retired-witness.md).
 
 **Tests.** The scenario `dropped-recruit-costs-answers-that-the-witness-has`, which fails with the fix taken out, and `found/dropped_recruit_costs_answers_that_the_witness_has.py`.
 

@@ -14,4 +14,4 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Cost.** None.
 
-**What is left.** A recruit is ready by its log, so it can be admitted just before its replay differs, and is then evicted. Until the operator acts, the shard recruits each spare in turn, and silent ones again, at two epochs for each `replace_after`. The alert and the status page's headline still say that replicas disagree.
+**What is left.** A recruit is ready by its log, so it can be admitted just before its replay differs, and is then evicted. Until the operator acts, the shard recruits each spare in turn, and [silent ones again](silent-spares-are-recruited-again.md), at two epochs for each `replace_after`. The alert and the status page's headline still say that replicas disagree.
