@@ -1,6 +1,6 @@
 # A test of the older feed sets its stage by a race
 
-Severity: tests. Status: fixed. Date: 2027-01-09.
+Severity: tests. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** A run of all cluster tests on an overloaded host.
 
@@ -12,6 +12,6 @@ and its word must arrive within the few milliseconds of the restart. Otherwise i
 **Fix.** The test waits until the recruit has caught up, and sets its stage again, up to five times, if the recruit was admitted with the feed. What it then demands is unchanged.
 Three ways to a lasting stage failed: leaving the replica down, `min_copies = 1`, and a witness's folder that cannot be opened. None reached the test's end in the time that we gave it.
 
-**Tests.** That test.
+**Tests.** That test passed eight runs of eight, each within the time of one attempt. It still fails if five attempts in a row miss the stage.
 
 **Cost.** None.
