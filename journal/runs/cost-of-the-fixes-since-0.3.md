@@ -1,6 +1,6 @@
 # What do the fixes since release 0.3 cost at the peak?
 
-**Answer.** The median latency is about 0.2 ms higher, p99 about 0.7 ms, and the nodes use about 2% more cores. The ranges of the last two overlap. Every check of answers and balances was clean.
+**Answer.** At `ebf69e7d` the median latency was about 0.2 ms higher, p99 about 0.7 ms, and the nodes used about 2% more cores. At `5a126ec3` all ranges overlap, but one run had a p99 of 53 ms, which was not traced. Every check of answers and balances was clean.
 
 **Date.** 2027-01-09. **Status.** The figures stand for a whole shard. A shard that runs beside a witness now takes a second commit for each answer, and that was not timed. Neither were card events and the edge.
 
@@ -18,6 +18,17 @@ clockwork bench --accounts 80M --gateways 2000 --history-share 0.01 --rate 3M --
 | `ebf69e7d` | 7.18 | 15.60 | 20.71 | 36.18 | 11.59 | 0 | 1.06 |
 | `33a85660` | 6.91 | 16.19 | 22.68 | 35.42 | 11.19 | 0 | 0.38 |
 | `ebf69e7d` | 7.11 | 17.43 | 24.90 | 58.50 | 11.14 | 0 | 0.23 |
+
+A later set has the fixes of clocks, long purchases and routers too.
+
+| Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `33a85660` | 8.78 | 21.63 | 30.54 | 50.81 | 11.58 | 0 | 15.05 |
+| `5a126ec3` | 7.83 | 53.22 | 97.52 | 119.20 | 11.84 | 0 | 1.75 |
+| `33a85660` | 7.47 | 17.83 | 28.05 | 66.98 | 11.92 | 0 | 2.38 |
+| `5a126ec3` | 7.01 | 15.27 | 21.10 | 39.11 | 11.78 | 0 | 1.24 |
+| `33a85660` | 6.19 | 13.83 | 17.96 | 50.96 | 11.29 | 0 | 0.25 |
+| `5a126ec3` | 7.08 | 22.15 | 33.16 | 47.75 | 11.65 | 0 | 1.05 |
 
 An earlier set had 20 million accounts and 20 s, just after the check of results had been added. The host took much of the cores away in one run of each build, and both then refused requests.
 
