@@ -65,7 +65,7 @@ pub const SYSTEMD_ANALYZE: Program = Program {
 };
 
 /// What the regression scripts call by name. The rest is on any machine that can build the project.
-pub const FOR_REGRESSIONS: [Program; 5] = [
+pub const FOR_REGRESSIONS: [Program; 7] = [
     Program {
         name: "faketime",
         variable: "CLOCKWORK_FAKETIME",
@@ -91,6 +91,13 @@ pub const FOR_REGRESSIONS: [Program; 5] = [
         fetch: Fetch::WithNeeds(&["strace"]),
         path: "usr/bin/strace",
     },
+    Program {
+        name: "prometheus",
+        variable: "CLOCKWORK_PROMETHEUS",
+        fetch: Fetch::Alone("prometheus"),
+        path: "usr/bin/prometheus",
+    },
+    Program { name: "tc", variable: "CLOCKWORK_TC", fetch: Fetch::WithNeeds(&["iproute2"]), path: "sbin/tc" },
 ];
 
 /// Starts a program with the libraries, fonts and units that were unpacked beside it.
@@ -135,13 +142,12 @@ impl Program {
     }
 }
 
-/// Obtains `programs`, and lets `command` find them by their names.
-pub fn add_to_path(command: &mut Command, programs: &[Program]) -> anyhow::Result<()> {
+/// Lets `command` find `programs` by their names.
+pub fn add_to_path(command: &mut Command, programs: &[OsString]) -> anyhow::Result<()> {
     let own = command.get_envs().find(|(name, _)| *name == "PATH").and_then(|(_, path)| path);
     let usual = own.map(OsString::from).or_else(|| env::var_os("PATH")).unwrap_or_default();
     let mut folders: Vec<_> = env::split_paths(&usual).collect();
-    for program in programs {
-        let found = PathBuf::from(program.obtain()?.1);
+    for found in programs.iter().map(Path::new) {
         folders.extend(found.parent().filter(|_| found.is_absolute()).map(Path::to_owned));
     }
     command.env("PATH", env::join_paths(folders)?);

@@ -12,26 +12,26 @@ use crate::{cargo, finish, root};
 const FILE: &str = "testing/previous-releases";
 
 /// The same for the release from which a cluster is migrated. Only regression scripts run it.
-pub const MIGRATED: (&str, &str) = ("CLOCKWORK_C86CC828", "c86cc8286b0d7708344d4372b109237a53d2661c");
+const MIGRATED: &str = "CLOCKWORK_C86CC828 c86cc8286b0d7708344d4372b109237a53d2661c";
 
 pub fn run() -> anyhow::Result<()> {
-    let (_, program) = obtain()?.pop().with_context(|| format!("{FILE} names no release"))?;
+    let (_, program) = obtain(false)?.pop().with_context(|| format!("{FILE} names no release"))?;
     println!("{}", program.display());
     Ok(())
 }
 
 /// Each release's variable and program.
-pub fn obtain() -> anyhow::Result<Vec<(String, PathBuf)>> {
+pub fn obtain(with_migrated: bool) -> anyhow::Result<Vec<(String, PathBuf)>> {
     let text = fs::read_to_string(root().join(FILE)).with_context(|| format!("cannot read {FILE}"))?;
     let release = |line: &str| {
         let (variable, commit) = line.split_once(' ').with_context(|| format!("{FILE} lacks a commit"))?;
         Ok((variable.to_owned(), build(commit)?))
     };
-    text.lines().map(release).collect()
+    with_migrated.then_some(MIGRATED).into_iter().chain(text.lines()).map(release).collect()
 }
 
 /// Builds the program of `commit` under `target`, unless that has been done. The releases share their compiled libraries.
-pub fn build(commit: &str) -> anyhow::Result<PathBuf> {
+fn build(commit: &str) -> anyhow::Result<PathBuf> {
     let home = root().join("target/previous-release");
     let (program, source) = (home.join(format!("clockwork-{commit}")), home.join("source"));
     if !program.exists() {

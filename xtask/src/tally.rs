@@ -1,4 +1,4 @@
-//! One count of the tests that nextest, rustdoc and pytest have run.
+//! One count of the tests that nextest, rustdoc, pytest and the runner of the regression scripts have run.
 
 use std::fmt;
 use std::io::{self, BufRead, BufReader};
@@ -6,6 +6,9 @@ use std::ops::AddAssign;
 use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::Context;
+
+/// The exit code of pytest, and of the runner of the regression scripts, if a filter leaves nothing to run.
+pub const NO_TEST_MATCHED: i32 = 5;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {

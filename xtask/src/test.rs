@@ -1,9 +1,11 @@
 //! `cargo xtask test`.
 
+use std::fs::File;
 use std::process::Command;
+use std::time::Instant;
 use std::{env, thread};
 
-use crate::tally::Tally;
+use crate::tally::{NO_TEST_MATCHED, Tally};
 use crate::tools::Tools;
 use crate::{cargo, finish, joined, regressions, root};
 
@@ -12,6 +14,9 @@ const BINARY: &str = "clockwork";
 
 /// Every other package with Rust tests. They are built apart, or the simulator's planted bugs would get into the binary.
 const LIBRARIES: &[&str] = &["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"];
+
+/// Its tests need no tool, and no verdict of theirs depends on time.
+const SIMULATOR: &str = "package(=clockwork-sim)";
 
 const CORES_FOR_TWO_SUITES: usize = 16;
 
@@ -42,25 +47,52 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     tally.run(nextest(args)?.args(LIBRARIES).args(["--profile", "fast"]))
 }
 
-/// Everything is fetched and built before the first cluster starts, since compilers and simulations take every core.
+/// Compilers and simulations take every core, so they share the first stage, and all have ended before the first cluster starts.
 fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let ended = |stage| println!("After {} s: {stage}", start.elapsed().as_secs());
     let tools = thread::scope(|scope| {
-        let tools = scope.spawn(Tools::obtain);
-        for packages in [LIBRARIES, &["--package", BINARY]] {
-            finish(nextest(args)?.args(packages).arg("--no-run"))?;
-        }
+        let tools = scope.spawn(|| Tools::obtain().inspect(|_| ended("the tools are ready")));
+        let mut simulator = built_simulator(args)?;
+        ended("the libraries are built");
+        side_by_side(
+            tally,
+            |tally| tally.run(&mut simulator).inspect(|()| ended("the simulator is tested")),
+            |_| {
+                finish(nextest(args)?.args(["--package", BINARY, "--no-run"]))
+                    .inspect(|()| ended("the binary is built"))
+            },
+        )?;
         joined(tools)
     })?;
     let test_rust =
         |packages: &[&str], tally: &mut Tally| tally.run(tools.surround(nextest(args)?)?.args(packages));
-    side_by_side(tally, |tally| test_rust(LIBRARIES, tally), |tally| test_docs(args, tally))?;
+    let others = format!("not {SIMULATOR}");
+    let others = [LIBRARIES, &["--filterset", &others]].concat();
+    side_by_side(tally, |tally| test_rust(&others, tally), |tally| test_docs(args, tally))?;
+    ended("the other libraries are tested");
     side_by_side(
         tally,
         |tally| test_rust(&["--package", BINARY], tally),
         |tally| test_end_to_end(&tools, args.filter.as_deref(), tally),
     )?;
+    ended("the clusters are tested");
     // Several of these put a cluster under heavy load, so nothing runs beside them.
-    regressions::show_open_bugs(&tools, args.filter.as_deref(), tally)
+    regressions::test(&tools, args.filter.as_deref(), tally)
+        .inspect(|()| ended("the regression scripts have run"))
+}
+
+/// Builds the tests of all libraries. The command that it returns runs the simulator's without building, which would wait for
+/// any other build, and yields to the compilers.
+fn built_simulator(args: &Args) -> anyhow::Result<Command> {
+    let built = env::current_exe()?.with_file_name("library-tests.json");
+    let mut list = nextest_program()?;
+    list.args(["list", "--list-type=binaries-only", "--message-format=json"]).args(LIBRARIES);
+    finish(list.stdout(File::create(&built)?))?;
+    let (run, mut nice) = (nextest(args)?, Command::new("nice"));
+    nice.current_dir(root()).arg(run.get_program()).args(run.get_args());
+    nice.args(["--filterset", SIMULATOR, "--binaries-metadata"]).arg(built);
+    Ok(nice)
 }
 
 /// Runs two suites at once, or in turn on a small machine.
@@ -89,9 +121,15 @@ fn test_docs(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     )
 }
 
-/// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`. A machine that lacks nextest
-/// gets it built under `target`.
+/// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`.
 fn nextest(args: &Args) -> anyhow::Result<Command> {
+    let mut command = nextest_program()?;
+    command.arg("run").args(&args.filter).args(args.filter.is_some().then_some("--no-tests=pass"));
+    Ok(command)
+}
+
+/// A machine that lacks nextest gets it built under `target`.
+fn nextest_program() -> anyhow::Result<Command> {
     let own = root().join("target/nextest-install");
     let is_there = |command: &mut Command| {
         command.args(["nextest", "show-config", "version"]).output().is_ok_and(|it| it.status.success())
@@ -104,15 +142,13 @@ fn nextest(args: &Args) -> anyhow::Result<Command> {
         }
         command = Command::new(program);
     }
-    command.current_dir(root()).args(["nextest", "run"]).args(&args.filter);
-    command.args(args.filter.is_some().then_some("--no-tests=pass"));
+    command.current_dir(root()).arg("nextest");
     Ok(command)
 }
 
 /// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
 /// metrics with promtool and Chromium. The binary's own tests have just built it.
 fn test_end_to_end(tools: &Tools, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
-    const NO_TEST_MATCHED: i32 = 5;
     let mut pytest = tools.python()?;
     // A filter may be a Rust path, which is no expression to pytest.
     let keyword = filter.unwrap_or_default().replace("::", " and ");

@@ -64,7 +64,8 @@ Path(c.dir + "/prometheus.yml").write_text(
         }
     )
 )
-c.procs["prometheus"] = subprocess.Popen(["prometheus", "--web.listen-address=127.0.0.1:7098"], cwd=c.dir, stderr=log_to(c.dir + "/prometheus.log"))
+options = ["--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address=127.0.0.1:7098"]  # Debian's build has other defaults.
+c.procs["prometheus"] = subprocess.Popen(["prometheus", *options], cwd=c.dir, stderr=log_to(c.dir + "/prometheus.log"))
 need("nothing was scraped", lambda: query("count_over_time(up[1m]) > 1"), 60)
 if restart := not (CONTROL or hour):
     c.kill("archive")

@@ -1,0 +1,36 @@
+"""What some scripts need of a machine, and are skipped without. Not a test."""
+
+import functools
+import re
+import subprocess
+import tempfile
+from typing import NamedTuple
+
+
+class Need(NamedTuple):
+    name: str
+    # Matches the text of a script that uses it, by itself or through a shared module.
+    pattern: str
+    # Succeeds on a machine that has it. It runs in an empty folder, with a network and mounts of its own.
+    probe: str
+
+
+NEEDS = [
+    Need("FUSE", r'/dev/fuse|Disk\("strict"', "mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 probe . 3<>/dev/fuse"),
+    Need("loop devices", r'mkfs|Disk\("ext4"', "truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image ."),
+    Need("nft", r"\bnft\b|\bw\.(cut|isolate|heal)\(", "nft add table ip probe"),
+    Need("tc", r"\bqdisc\b", "tc qdisc add dev lo root htb"),
+    Need("strace", r"\bstrace\b", "strace true"),
+    Need("SeaweedFS", r"\bweed\b|_seaweed|\bBucket\(", "weed version"),
+]
+
+
+@functools.cache
+def is_met(need: Need) -> bool:
+    with tempfile.TemporaryDirectory() as folder:
+        probe = ["unshare", "--net", "--mount", "sh", "-c", need.probe]
+        return subprocess.run(probe, cwd=folder, capture_output=True, check=False).returncode == 0
+
+
+def lacking(script_text: str) -> list[str]:
+    return [need.name for need in NEEDS if re.search(need.pattern, script_text) and not is_met(need)]
