@@ -1,6 +1,6 @@
 # A replica with a very slow ledger is taken for a silent one
 
-Severity: needless failover. Status: open. Date: 2027-01-09.
+Severity: needless failover. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The scenario `backlog-looks-slow`, after [results got records](replays-and-the-feed-go-unchecked.md). We gave it `--crash-after 50`, and an independent reader of the changed tests saw that this hid a failure.
 
@@ -11,12 +11,14 @@ One batch of so slow a ledger can outlast `suspect_after`, which is 8 slots when
 
 **A wrong guess.** Records seemed to be at fault, as seed 0 first failed with them. But in the scenario's first 300 ms, 29 of 1,200 seeds fail on a build from before them, and 31 with them.
 
-**Fix.** None. We had the ledger look at the time after 1, 2, 4 and so on up to 64 commands of its first batch, and the scenario then passed on 30 seeds.
+**A failed attempt.** We had the ledger look at the time after 1, 2, 4 and so on up to 64 commands of its first batch, and the scenario then passed on 30 seeds.
 But a slow ledger then paid for a whole turn of the core thread after each command. At 130 µs a command, a request of `rule-7-answers-what-has-landed` missed its 350 ms, so we took that back.
-A fix would need a second, longer limit within a batch, from the driver down to the ledger.
+We thought that a fix would need a second, longer limit within a batch.
 
-A higher `suspect_after` avoids the eviction, and slows the failover after a real crash.
+**Fix.** The core thread's batches grow in that way. If its time runs out before they are whole, the replica lends its ledger to the other thread until that has caught up.
+There the batches are whole, and silence nobody. So no second limit is needed.
 
-**Tests.** The scenario `slow-ledger-looks-silent` is expected to fail. It is the old `backlog-looks-slow`, with a further, slower round so that it does not rest on one seed.
+**Tests.** `slow-ledger-looks-silent`, which was expected to fail, and `burst-meets-a-slow-ledger`, which fails without the fix. Each passed 20 seeds. `growing_batches_stop_after_one_command_and_change_no_answer` compares the answers.
+`backlog-looks-slow` has production's timing again. Its ledger now takes 1 ms, as at 500 µs one seed no longer caught its planted bug.
 
-**Cost.** None.
+**Cost.** Each step on the core thread begins with up to seven short batches, whose cache misses overlap less. One command that outlasts `suspect_after` by itself is still a silence.

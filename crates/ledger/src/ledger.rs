@@ -14,6 +14,7 @@ use crate::batch::Batch;
 use crate::decisions::{Decisions, Verdict};
 use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals, budgets_part, digest_with};
+use crate::region::BATCH;
 use crate::rules::State;
 use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
@@ -252,6 +253,15 @@ impl Ledger {
         };
         let reached = progress.and_then(|progress| self.execute(entry, progress, has_time, results));
         self.speculative.extend(reached);
+    }
+
+    /// Runs `apply` for a caller who cannot wait for a whole batch of slow commands. Its `has_time` is asked after one command,
+    /// then after two more, and so on. Also returns whether the commands proved slow, in that time ran out before batches were whole.
+    pub fn with_growing_batches<T>(&mut self, apply: impl FnOnce(&mut Self) -> T) -> (T, bool) {
+        self.batch.size = 1;
+        let result = apply(self);
+        let reached = std::mem::replace(&mut self.batch.size, BATCH);
+        (result, self.is_within_entry() && (2..BATCH).contains(&reached))
     }
 
     /// Whether time ran out within an entry, which is yet to be finished or undone.

@@ -343,6 +343,14 @@ pub enum Bug {
     OnlyServingMembersVote,
     /// An entry is applied to its end, however long that takes.
     ApplyWholeEntries,
+    /// The core thread applies small entries in whole batches, however slow their commands are.
+    SlowLedgerKeepsCoreThread,
+    /// A witness that has fallen silent still gets a frame in every slot, however large the cluster is.
+    FloodSilentWitness,
+    /// An epoch is sealed for a slow member although its only stand-in is being kept out as slow.
+    SealForSidelinedStandIn,
+    /// A member whose slot clock is far behind its steady time tells that clock's time as the steady one.
+    SetBackClockIsToldAsSteady,
     /// A member counts as slow for the time that losses within the bound cost.
     LossesLookSlow,
     /// A member counts as late after five slots, which healthy members on busy machines often are.

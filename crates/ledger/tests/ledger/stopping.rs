@@ -64,6 +64,23 @@ fn with_no_time_at_all_each_call_applies_a_few_commands_and_the_entry_still_ends
 }
 
 #[test]
+fn growing_batches_stop_after_one_command_and_change_no_answer() {
+    let [mut steady, mut stopping] = twins();
+    for steps in 0..10 {
+        let entry = next_entry(&mut steady);
+        let replies = stopping.replies_to(&entry, |ledger, results| {
+            while ledger.applied() != entry.point {
+                let before = ledger.stats().idempotency_entries;
+                ledger.with_growing_batches(|it| it.apply_while(&entry, time_for(steps), &mut *results));
+                assert!(ledger.stats().idempotency_entries < before + (2 << steps));
+            }
+        });
+        assert_eq!(replies, steady.replies_to(&entry, |ledger, results| ledger.apply(&entry, results)));
+        assert_same(&mut steady, &mut stopping);
+    }
+}
+
+#[test]
 fn an_entry_that_was_begun_ahead_is_finished_or_undone_wherever_it_stopped() {
     let [mut steady, mut stopping] = twins();
     for steps in 0..15 {

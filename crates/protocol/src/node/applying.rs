@@ -23,7 +23,9 @@ impl Node {
         let (cx, is_open) = (&mut self.cx, matches!(role, Role::Open(_)));
         replica.settle(cx);
         let run = replica.next_run(cx, is_open);
-        let is_large = run.as_ref().is_some_and(|run| run.bytes() >= cx.config.least_loan_bytes);
+        replica.is_ledger_slow &= run.is_some() || replica.ledger.here().is_none();
+        let least_loan_bytes = if replica.is_ledger_slow { 0 } else { cx.config.least_loan_bytes };
+        let is_large = run.as_ref().is_some_and(|run| run.bytes() >= least_loan_bytes);
         // A checkpoint gets only spare time, so that a burst has the whole ledger, until the log needs the space.
         let may_checkpoint =
             replica.ledger.here().is_some() && (run.is_none() || replica.checkpoints.is_hurried());
@@ -44,7 +46,13 @@ impl Node {
         };
         match replica.ledger.here_mut().filter(|_| !is_large) {
             Some(ledger) => {
-                let results = run.apply(ledger, || has_time() || Bug::ApplyWholeEntries.is_planted());
+                let mut apply =
+                    |it: &mut _| run.apply(it, || has_time() || Bug::ApplyWholeEntries.is_planted());
+                let (results, is_slow) = match Bug::SlowLedgerKeepsCoreThread.is_planted() {
+                    true => (apply(ledger), false),
+                    false => ledger.with_growing_batches(apply),
+                };
+                replica.is_ledger_slow = is_slow;
                 replica.settle(cx);
                 self.return_results(results);
             }

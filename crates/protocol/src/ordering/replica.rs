@@ -41,6 +41,8 @@ pub struct Replica {
     pub log: ShardLog,
     pub checkpoints: Checkpoints,
     pub feed: Option<Feed>,
+    /// Whether commands have proved too slow for the core thread, and the ledger has yet to catch up.
+    pub is_ledger_slow: bool,
     /// The results up to this slot are committed and [checked](crate::ordering::agreement), so readers may have them.
     checked: Slot,
     /// When that last moved, or had nothing to wait for.
@@ -61,6 +63,7 @@ impl Replica {
             log: ShardLog::new(cx, log, applied, tail, configuration.epoch),
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
+            is_ledger_slow: false,
             next_tidying: cx.awake,
             checked: ledger.recorded_through(),
             checked_at: cx.awake,
