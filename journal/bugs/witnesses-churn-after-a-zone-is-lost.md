@@ -1,6 +1,6 @@
 # Witnesses kept changing after a zone was lost
 
-Severity: stall. Status: partly fixed, and not run again at that size. Date: 2027-01-08.
+Severity: stall. Status: fixed in simulation, and not run again at that size. Date: 2027-01-09.
 
 [A cluster of 393 shards](../runs/thousand-machines.md) lost a zone under load. Its 64 spares ran two to a machine of four cores. Epochs kept changing at about 30 a second until the load ended.
 
@@ -15,7 +15,7 @@ We counted 1,538 epochs with a witness.
 So we take it to be a loop. A busy spare makes slow witnesses. A shard with a slow or quiet member calls its standbys. They run on the same spares, and fetch from them. The limit on a spare's calls did not help, because it counted each for only 200 ms, and
 left out the witnesses that were members.
 
-## What changed
+## What changed at first
 
 - A shard that already serves with a witness no longer wakes a busy spare. The first in turn answers while it has fewer than eight other witnesses awake, and the others below three (`node/calls.rs`). A sealed shard is answered as before.
   The price is that a slow witness stays while the other spares are that busy.
@@ -30,11 +30,33 @@ The scenario `busy-spares-after-a-zone-is-lost` starves the four spares of 20 sh
 
 It shows the added load, but not the churn: no shard changed its epoch again. Both builds had the longer waits. With only two spares starved, the number of changes was no clear gain.
 
-## What stays open
+## The stall itself
 
-- Standbys still fetch from a member witness as readily as from the replica.
-- A seal for a slow witness can still name it again.
-- Some shards took up to 9.5 s from a seal to the next epoch. Spares lost the arbiter 43 times, and one voter had been dropped from 480 records minutes before the zone was lost. We do not know why.
-- **269,859 requests were still unsettled at the end, and we did not find the cause.** Those in the sample had each been refused about 160 times, though every final read succeeded. It is about one shard's traffic for 37 s, but no shard's log shows such a stall.
-  Look first at the sequencer's limit, which is divided by the number of shards, and at how many requests the load tool settles at once.
+Starving the spares was the wrong stage, as their delay then does not depend on what is sent to them. With 18 shards, three spares and 110 µs for each datagram, the simulator's epochs kept changing for all of the 12 s that we watched. There were two causes.
+
+1. **A replica sent each awake witness a frame in every slot, whether or not that kept up.** Once those frames took all of a spare's time, its backlog could only grow. Its witnesses began no epoch in time, and each seal woke more of them.
+   A witness that has been silent for `suspect_after` now gets a frame once in a round, as a resting one does. That is up to eight slots in a large cluster, and one in a small one.
+2. **An epoch was sealed for a slow witness although the only stand-in was being kept out as slow.** The plan then named the same witness, twice a second. Such a stand-in no longer counts.
+
+These are the epochs beyond each shard's first failover, in 10 or 12 s of seed 0.
+
+| Time for a datagram | 90 µs | 110 µs | 130 µs | 200 µs |
+|---|---|---|---|---|
+| Before | 89 | 121, and no end | | |
+| A failed attempt, which spared only the witnesses that had nothing to confirm | 61 | 49 | 69 | |
+| The first fix | 0 | 0 | 56, and no end | |
+| Both | | | 23, none in the last 2 s | 36, all in the first 2 s |
+
+**Tests.** The scenarios `witnesses-churn-after-a-zone-is-lost` and `slow-witnesses-take-turns`. Each fails without its fix.
+
+**Cost.** In a large cluster, entries for a witness that is already 8 slots late may wait up to 8 more.
+
+The 269,859 requests that never settled have [a likely cause of their own](many-routers-queue-past-every-deadline.md).
+
+## What we did not explain
+
+- Some shards took up to 9.5 s from a seal to the next epoch. Spares lost the arbiter 43 times, and one voter had been dropped from 480 records minutes before the zone was lost.
+  [One voter's suspicion](one-voters-suspicion-changes-the-quorum.md) was then enough for that, but we cannot show that it was the cause.
 - No replica was replaced, because the spares had 24,495 MiB free and needed 24,576.
+
+Standbys still fetch from a member witness as readily as from the replica.

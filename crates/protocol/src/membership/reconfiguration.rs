@@ -439,13 +439,14 @@ impl Reconfiguration {
     }
 
     /// One slow member that a witness can stand in for. A replica whose own link is slow finds the others so, and keeps quiet.
-    /// So does one whose own disk is slow, or whose stand-in's is.
+    /// So does one whose own disk is slow, or whose stand-in's is. No plan would name a stand-in that was itself found slow.
     fn slow_member(&self, cx: &Context, evidence: Evidence<'_>) -> Option<Reason> {
         let slow = Reason::Slow(cx.name(self.slowness.slow().iter().next()?));
         let is_prompt =
             |it| evidence.peers.round_trip(it).is_some_and(|(_, queue)| queue < cx.timing.late / 2);
         let stand_ins = evidence.ready_joiners(cx).witnesses() & evidence.peers.with_path(Verdict::Clean..);
-        let has_stand_in = stand_ins.iter().any(is_prompt);
+        let is_welcome = |it| !self.is_sidelined(cx, it) || Bug::SealForSidelinedStandIn.is_planted();
+        let has_stand_in = stand_ins.iter().any(|it| is_prompt(it) && is_welcome(it));
         (has_stand_in && evidence.is_worth_a_seal(cx, slow, self.has_stopped)).then_some(slow)
     }
 

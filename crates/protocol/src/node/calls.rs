@@ -4,6 +4,7 @@
 //! answer at once, and the quickest is named. But if a zone of a large one is lost, every spare is called by all its shards together,
 //! and would be too busy to help any. So there the standbys answer in turn, and a spare answers only a few calls at a time.
 
+use types::planted::Bug;
 use types::{Configuration, Moment, ReplicaSet};
 
 use super::Node;
@@ -117,9 +118,14 @@ impl Node {
     }
 
     /// Once a slot: those of its contacts that get a frame. A standby that has yet to answer is called once in a round.
+    ///
+    /// So is a witness that has fallen silent. It may only be behind with its datagrams, and would
+    /// never catch up if they kept coming as fast.
     pub(super) fn contacts_due(&mut self) -> ReplicaSet {
         let contacts = self.contacts();
-        let resting = contacts.witnesses() - self.peers.awake() - self.member_set();
+        let heard = self.peers.heard_within(&self.cx, self.cx.timing.suspect);
+        let is_prompt = |it| heard.contains(it) || Bug::FloodSilentWitness.is_planted();
+        let resting = contacts.witnesses() - (self.peers.awake() | self.member_set()).filter(is_prompt);
         let is_due = self.calls.slots_calling.is_multiple_of(self.cx.timing.slots_in_a_round);
         let is_calling = !resting.is_empty() && !self.peers.is_resting;
         self.calls.slots_calling = if is_calling { self.calls.slots_calling.wrapping_add(1) } else { 0 };
