@@ -103,7 +103,9 @@ impl Controller {
         if now >= self.next_review {
             self.next_review = now + BETWEEN_REVIEWS;
             let shards = self.shared.shard_limit();
-            self.quota_controllers.resize_with(shards, QuotaController::default);
+            let grid = self.shared.config.grid;
+            let routers = grid.routers_of_a_replica() * usize::from(grid.replicas);
+            self.quota_controllers.resize_with(shards, || QuotaController::among(routers));
             // With no gateways there are only old quotas to wind down.
             for _ in 0..shards.min(if traffic.connections == 0 { 1 } else { SHARDS_IN_A_REVIEW }) {
                 self.reviewed = (self.reviewed + 1) % shards;

@@ -43,11 +43,16 @@ const LEAST_QUEUE: usize = 8_192;
 /// Costly requests raise that floor to at most one part in this many of the in-flight limit. So many of the costliest
 /// would not even fit, and a flood of them would never get a quota.
 const PARTS_OF_THE_LIMIT: usize = 4;
+/// Every router may add that many to the shard's queue, and among hundreds they would outlast the gateways' deadlines. No answer would
+/// then be of use, and the retries would keep the queue full for ever. So beyond this latency the routers divide the floor.
+const LONGEST_LATENCY: Duration = Duration::from_millis(750);
 const MOST_GROWTH: f64 = 2.0;
 
 /// Sets an in-flight limit's quota by how fast its shard answers. Requests and answers count by their cost, as in the limit.
 #[derive(Debug, Default)]
 pub struct QuotaController {
+    /// How many more routers feed the same shard.
+    other_routers: usize,
     answered: usize,
     /// The mean cost of the requests of the last window that had answers.
     usual_cost: usize,
@@ -110,6 +115,11 @@ struct QuotaState {
 }
 
 impl QuotaController {
+    /// For one of so many routers that serve gateways.
+    pub fn among(routers: usize) -> Self {
+        Self { other_routers: routers.saturating_sub(1), ..Self::default() }
+    }
+
     /// Call it every few milliseconds.
     pub fn review(&mut self, now: Moment, in_flight_limit: &InFlightLimit) {
         let taken = in_flight_limit.taken();
@@ -131,7 +141,7 @@ impl QuotaController {
             if let Some(quota_state) = &mut self.quota_state {
                 let most = in_flight_limit.size() / PARTS_OF_THE_LIMIT;
                 let least_queue = (LEAST_QUEUE * self.usual_cost).min(most).max(LEAST_QUEUE);
-                quota_state.adjust(timed, now - timed.came, is_answered, least_queue);
+                quota_state.adjust(timed, now - timed.came, is_answered, least_queue, self.other_routers + 1);
                 in_flight_limit.set_quota(quota_state.quota);
             }
             self.timed.take_if(|_| is_answered);
@@ -216,10 +226,19 @@ impl QuotaState {
     }
 
     /// Learns from a request that has `waited` so long. One that still waits can already show the quota too large.
-    fn adjust(&mut self, timed: Timed, waited: Duration, is_answered: bool, least_queue: usize) {
+    fn adjust(
+        &mut self,
+        timed: Timed,
+        waited: Duration,
+        is_answered: bool,
+        least_queue: usize,
+        routers: usize,
+    ) {
         let in_flight = timed.peak_in_flight as f64;
         let wanted = self.latency + LATENCY_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
-        let scale = wanted.div_duration_f64(waited).max(least_queue as f64 / timed.queue as f64);
+        let floor = least_queue as f64 / timed.queue as f64;
+        let floor = LONGEST_LATENCY.div_duration_f64(waited).clamp(floor / routers as f64, floor);
+        let scale = wanted.div_duration_f64(waited).max(floor);
         let fitting = (in_flight * scale.min(MOST_GROWTH)).ceil() as usize;
         if scale < 1.0 {
             self.quota = Some(self.quota.map_or(fitting, |quota| quota.min(fitting)));
@@ -409,6 +428,56 @@ mod tests {
             assert!(greedy.iter().all(|it| it.abs_diff(greedy[0]) < greedy[0] / 20), "{greedy:?}");
             assert!(decided[0].abs_diff(3_000) < 30, "a modest gateway got {}", decided[0]);
         }
+    }
+
+    /// How many of 270,000 requests have had no answer in time after 20 s of retries, through 150 routers that believe that they are so many.
+    fn unsettled_among(believed: usize) -> usize {
+        const ROUTERS: usize = 150;
+        const GATEWAYS: usize = 4 * ROUTERS;
+        const SPEED: usize = 100;
+        const DEADLINE_MILLIS: u64 = 2_000;
+        let mut routers =
+            [(); ROUTERS].map(|()| (InFlightLimit::new(4_878), QuotaController::among(believed)));
+        let (mut unsent, mut in_flight, mut settled) = ([450; GATEWAYS], [0; GATEWAYS], 0);
+        // Each router's attempts that are past their deadlines, and behind those the ones that are not.
+        let mut queues = [(); ROUTERS].map(|()| (VecDeque::new(), VecDeque::<(usize, u64)>::new()));
+        let mut turns = (0..ROUTERS).cycle();
+        for millis in 0..20_000 {
+            for (expired, awaited) in &mut queues {
+                while let Some((gateway, _)) = awaited.pop_front_if(|(_, deadline)| *deadline <= millis) {
+                    unsent[gateway] += 1;
+                    expired.push_back(gateway);
+                }
+            }
+            for gateway in (millis as usize % 100..GATEWAYS).step_by(100) {
+                let granted = routers[gateway % ROUTERS].0.take(in_flight[gateway], unsent[gateway], 1);
+                in_flight[gateway] += granted;
+                unsent[gateway] -= granted;
+                queues[gateway % ROUTERS]
+                    .1
+                    .extend(iter::repeat_n((gateway, millis + DEADLINE_MILLIS), granted));
+            }
+            // After a long failover, the shard takes its routers in turn.
+            for router in turns.by_ref().take(if millis < 3_000 { 0 } else { SPEED }) {
+                let (expired, awaited) = &mut queues[router];
+                let in_time = || awaited.pop_front().map(|(gateway, _)| gateway).inspect(|_| settled += 1);
+                if let Some(gateway) = expired.pop_front().or_else(in_time) {
+                    in_flight[gateway] -= 1;
+                    routers[router].0.give_back(1);
+                }
+            }
+            for (in_flight_limit, quota_controller) in &mut routers {
+                quota_controller.review(Moment(millis * 1_000_000), in_flight_limit);
+            }
+        }
+        450 * GATEWAYS - settled
+    }
+
+    #[test]
+    fn retries_through_many_routers_do_not_keep_a_shards_queue_beyond_their_deadlines() {
+        assert_eq!(unsettled_among(150), 0);
+        let unsettled = unsettled_among(1);
+        assert!(unsettled > 200_000, "routers that each take the whole floor leave {unsettled}");
     }
 
     #[test]
