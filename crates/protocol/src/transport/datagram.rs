@@ -10,6 +10,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use types::planted::Bug;
 use types::{
     ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, ReplicaId,
     ReplicaSet, ShardId, Slot, UnixTime, Version, Versions,
@@ -253,8 +254,12 @@ impl Clocks {
     const STEADY_LAG_UNIT: Duration = Duration::from_millis(100);
 
     /// The same with this steady time, or one that is a little earlier. One that lags too far to be told is left out.
+    /// So is one that is well ahead of a slot clock that was set back, or a joiner would count the time from that clock.
     pub(crate) fn with_steady_time(self, steady: Option<UnixTime>) -> Self {
-        let lag = self.steered.zip(steady).map(|(steered, steady)| steered - steady);
+        let can_be_told = |&(steered, steady): &(UnixTime, UnixTime)| {
+            steady - steered <= Duration::from_secs(1) || Bug::SetBackClockIsToldAsSteady.is_planted()
+        };
+        let lag = self.steered.zip(steady).filter(can_be_told).map(|(steered, steady)| steered - steady);
         let units = lag.map(|lag| lag.as_nanos().div_ceil(Self::STEADY_LAG_UNIT.as_nanos()));
         Self { steady_lag: units.and_then(|units| units.try_into().ok()), ..self }
     }
