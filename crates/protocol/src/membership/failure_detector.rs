@@ -84,9 +84,11 @@ impl Evidence<'_> {
             .is_some_and(|report| (members - report.misses.among(self.configuration.member_set())).is_empty())
     }
 
-    /// Whether it has just heard every member, and has no sign of a later epoch.
+    /// Whether it has just heard every member, none of which has restarted, and has no sign of a later epoch.
     pub fn is_in_touch(&self, cx: &Context) -> bool {
-        self.silent_for(cx, cx.timing.in_touch).is_empty() && !self.is_outdated()
+        self.silent_for(cx, cx.timing.in_touch).is_empty()
+            && self.failure(cx).is_none()
+            && !self.is_outdated()
     }
 
     /// Whether the shard has run before, and one of its spares has yet to say what it has.
