@@ -60,7 +60,7 @@ impl Connection {
 
     /// Sends `request` and waits for the reply, both within one timeout.
     pub fn call<R: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<R, NetError> {
-        self.call_by(Instant::now() + self.terms.timeout, request)
+        self.call_by(Instant::now() + self.terms.timeout, request, &mut || {})
     }
 
     /// Says who is at the other end, and gives keys that only the two ends have.
@@ -92,7 +92,7 @@ impl Connection {
         self.stream.deadline = Instant::now() + self.terms.timeout;
         // An upgrade may have been finalized since the greetings. The caller learns that when it connects again.
         Mismatch::check(self.greeting().speaks, versions::in_use())?;
-        self.read_message(self.terms.request_bytes())
+        self.read_message(self.terms.request_bytes(), &mut || {})
     }
 
     pub(crate) fn dial_by(
@@ -130,8 +130,8 @@ impl Connection {
         if !session.shake_hands(&mut stream)? {
             return Err(NetError::TimedOut);
         }
-        if terms.service == Service::Feed {
-            // A reader cannot choose how long a page is, and may be far away.
+        if matches!(terms.service, Service::Feed | Service::Transfer) {
+            // A caller cannot choose how long a page, a part or a file is, and may be far away.
             stream = stream.earning(terms.timeout);
         }
         let mut arrived = Vec::new();
@@ -147,10 +147,11 @@ impl Connection {
         &mut self,
         deadline: Instant,
         request: &impl Serialize,
+        on_bytes: &mut dyn FnMut(),
     ) -> Result<R, NetError> {
         self.stream.deadline = deadline;
         self.write_message(request)?;
-        self.read_message(self.terms.message_bytes)
+        self.read_message(self.terms.message_bytes, on_bytes)
     }
 
     fn write_message(&mut self, message: &impl Serialize) -> Result<(), NetError> {
@@ -167,27 +168,32 @@ impl Connection {
         if sent == self.outgoing.len() { Ok(()) } else { Err(NetError::TimedOut) }
     }
 
-    fn read_message<M: DeserializeOwned>(&mut self, limit: usize) -> Result<M, NetError> {
+    fn read_message<M: DeserializeOwned>(
+        &mut self,
+        limit: usize,
+        on_bytes: &mut dyn FnMut(),
+    ) -> Result<M, NetError> {
         let length = u32::from_le_bytes(self.take_array()?);
         let length = within(limit, length as usize)?;
-        self.wait_for(length)?;
+        self.wait_for(length, on_bytes)?;
         let message = tagged::decode(&self.arrived[..length]).map_err(NetError::Malformed);
         self.arrived.drain(..length);
         message
     }
 
     fn take_array<const N: usize>(&mut self) -> Result<[u8; N], NetError> {
-        self.wait_for(N)?;
+        self.wait_for(N, &mut || {})?;
         let taken = *self.arrived.first_chunk().expect("that many have arrived");
         self.arrived.drain(..N);
         Ok(taken)
     }
 
-    fn wait_for(&mut self, count: usize) -> Result<(), NetError> {
+    fn wait_for(&mut self, count: usize, on_bytes: &mut dyn FnMut()) -> Result<(), NetError> {
         let mut buffer = [0; READ_BYTES];
         while self.arrived.len() < count {
             let read @ 1.. = self.stream.read(&mut buffer)? else { return Err(NetError::Closed) };
             self.session.receive(&buffer[..read], |bytes| self.arrived.extend_from_slice(bytes))?;
+            on_bytes();
         }
         Ok(())
     }

@@ -67,9 +67,18 @@ impl<A: Destination> Link<A> {
 
     /// Sends `request` and waits for the reply. One timeout covers connecting too, but not the first lookup of a name.
     pub fn call<R: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<R, NetError> {
+        self.call_watching(request, &mut || {})
+    }
+
+    /// The same, and calls `on_bytes` whenever more of a long reply has come.
+    pub fn call_watching<R: DeserializeOwned>(
+        &mut self,
+        request: &impl Serialize,
+        on_bytes: &mut dyn FnMut(),
+    ) -> Result<R, NetError> {
         let deadline = Instant::now() + self.terms.timeout;
         if let Some(kept) = self.kept.take() {
-            match self.call_on(kept, deadline, request) {
+            match self.call_on(kept, deadline, request, on_bytes) {
                 // The server may have restarted or changed its certificate, which says nothing about this call.
                 Err(NetError::Closed | NetError::Io(_) | NetError::Untrusted(_)) => {}
                 outcome => return outcome,
@@ -78,7 +87,7 @@ impl<A: Destination> Link<A> {
         let left = deadline.saturating_duration_since(Instant::now());
         let (address, deadline) = (self.look_up()?, Instant::now() + left);
         let fresh = self.dial(address, deadline)?;
-        self.call_on(fresh, deadline + self.added_patience, request)
+        self.call_on(fresh, deadline + self.added_patience, request, on_bytes)
     }
 
     /// Connects now unless it has a connection, so that the next call need not.
@@ -108,9 +117,10 @@ impl<A: Destination> Link<A> {
         mut connection: Connection,
         deadline: Instant,
         request: &impl Serialize,
+        on_bytes: &mut dyn FnMut(),
     ) -> Result<R, NetError> {
         thread::sleep(self.added_round_trip / 2);
-        let reply = connection.call_by(deadline, request)?;
+        let reply = connection.call_by(deadline, request, on_bytes)?;
         thread::sleep(self.added_round_trip / 2);
         self.kept = Some(connection);
         Ok(reply)

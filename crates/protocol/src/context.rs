@@ -1,6 +1,6 @@
 //! What every part of a node needs: who it is, what time it is, and somewhere to put its actions.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use storage::Job;
@@ -42,6 +42,8 @@ pub struct Context {
     pub stopped: bool,
     pub actions: VecDeque<Action>,
     calls_made: u64,
+    /// When some bytes of each long reply last came.
+    replies_moved: BTreeMap<CallId, Moment>,
 }
 
 impl Context {
@@ -64,6 +66,7 @@ impl Context {
             jobs_in_flight: 0,
             disk_moved: Moment(0),
             lent_at: None,
+            replies_moved: BTreeMap::new(),
             stopped: false,
             actions: VecDeque::new(),
         };
@@ -199,6 +202,16 @@ impl Context {
         }
         self.jobs_in_flight += 1;
         self.act(action);
+    }
+
+    pub fn note_reply_progress(&mut self, call: CallId) {
+        self.replies_moved.retain(|_, at| self.awake - *at <= self.timing.stuck_job);
+        self.replies_moved.insert(call, self.awake);
+    }
+
+    /// For how long nothing has come of a call that was `made` then. A limit on the whole call would let no long reply through a slow link.
+    pub fn silence_of(&self, call: CallId, made: Moment) -> Duration {
+        self.since(self.replies_moved.get(&call).copied().unwrap_or(made))
     }
 
     pub fn note_disk_progress(&mut self) {

@@ -30,7 +30,10 @@ use crate::{NodeError, threads};
 /// Holds the largest entry or part, and the list of parts of the largest checkpoint.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 
+/// A call fails once it has stood still for this long.
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often the core thread is told that a long reply keeps coming.
+const BETWEEN_REPORTS: Duration = Duration::from_millis(100);
 
 /// A reason that keeps changing must not flood the log.
 const BETWEEN_REASONS: Duration = Duration::from_secs(5);
@@ -38,8 +41,10 @@ const BETWEEN_REASONS: Duration = Duration::from_secs(5);
 /// How often the first stream to a process is dialled, until that is reached.
 const REDIAL: Duration = Duration::from_millis(500);
 
-/// Streams to one source beyond those for parts: for its log, and for calls that the protocol has given up.
+/// Streams to one source beyond those for parts: for its log, and for its feed.
 const FURTHER_STREAMS: usize = 3;
+/// Calls that the protocol has given up keep their streams until a slow link has carried their replies.
+const ROUNDS_IN_FLIGHT: usize = 3;
 const WAITING_CALLS_PER_SOURCE: usize = 64;
 
 /// Other nodes choose their own number of streams, and all may want keys at once, so this is generous.
@@ -106,11 +111,20 @@ pub(crate) fn open_queue(
         kept.lock().push(first);
     });
     let (queue, calls) = WorkQueue::new(WAITING_CALLS_PER_SOURCE);
-    calls.staff(pool, usize::from(cluster.tuning.copy_streams) + FURTHER_STREAMS, move |outgoing| {
+    let streams = usize::from(cluster.tuning.copy_streams) * ROUNDS_IN_FLIGHT + FURTHER_STREAMS;
+    calls.staff(pool, streams, move |outgoing| {
         let Outgoing { life, call, request, asked } = outgoing;
         let mut link = idle.lock().pop().unwrap_or_else(&new_link);
+        let mut reported = asked;
+        let mut report = || {
+            if reported.elapsed() >= BETWEEN_REPORTS {
+                reported = Instant::now();
+                inbox.post(Input::ReplyProgress(life, call));
+            }
+        };
         // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
-        let reply = (asked.elapsed() < CALL_TIMEOUT).then(|| call_source(source, &mut link, request));
+        let reply =
+            (asked.elapsed() < CALL_TIMEOUT).then(|| call_source(source, &mut link, request, &mut report));
         idle.lock().push(link);
         inbox.post(Input::Reply { life, source, call, reply: reply.flatten() });
     });
@@ -165,8 +179,13 @@ pub(crate) fn start_arbiter_caller(
     })
 }
 
-fn call_source(source: NodeId, link: &mut Link<TransferPort>, request: PeerRequest) -> Option<TransferReply> {
-    let reply = link.call(&PeerCall::Transfer(request));
+fn call_source(
+    source: NodeId,
+    link: &mut Link<TransferPort>,
+    request: PeerRequest,
+    on_bytes: &mut dyn FnMut(),
+) -> Option<TransferReply> {
+    let reply = link.call_watching(&PeerCall::Transfer(request), on_bytes);
     match reply.inspect_err(|error| tracing::debug!("a call to node {} failed: {error}", source.0)).ok()? {
         PeerReply::Transfer(reply) => Some(reply),
         PeerReply::Done => None,

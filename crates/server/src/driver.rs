@@ -263,6 +263,7 @@ impl Driver {
             Input::Disk(life, ..)
             | Input::MemberFailed(life, _)
             | Input::Arbiter(life, _)
+            | Input::ReplyProgress(life, _)
             | Input::Reply { life, .. }
                 if !self.members().is_present(life) => {}
             Input::Disk(life, done, took) => {
@@ -297,6 +298,7 @@ impl Driver {
                     self.replica().handle_backup_read(call, request);
                 }
             }
+            Input::ReplyProgress(life, call) => self.member(life).note_reply_progress(call),
             Input::Reply { life, source, call, reply } => {
                 let reply = reply.filter(|_| self.has_stream_to(source));
                 self.member(life).handle_reply(now, call, reply);

@@ -35,6 +35,8 @@ pub(crate) enum Input {
     Call(NodeId, PeerRequest, Responder<TransferReply>),
     /// A backup's call, likewise.
     BackupRead(ShardId, BackupReadRequest, Responder<TransferReply>),
+    /// More of the reply to a member's call has come.
+    ReplyProgress(Life, CallId),
     /// How a member's call to a peer ended.
     Reply {
         life: Life,

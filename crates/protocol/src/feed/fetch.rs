@@ -20,13 +20,18 @@ pub struct Fetch {
     pub source: ReplicaId,
     call: CallId,
     /// When that call was made.
-    pub made: Moment,
+    made: Moment,
     pieces: Vec<u8>,
 }
 
 impl Fetch {
     pub fn new(cx: &mut Context, source: ReplicaId, request: TransferRequest) -> Self {
         Self { source, call: cx.call(source, request), made: cx.awake, pieces: Vec::new() }
+    }
+
+    /// Whether its reply has long stood still.
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        cx.silence_of(self.call, self.made) > cx.timing.hung * 5
     }
 
     /// Takes the reply to any call. Returns the outcome, if that ends the fetch.

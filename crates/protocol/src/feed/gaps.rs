@@ -186,7 +186,7 @@ impl Gaps {
             }
             (Step::Choosing, Some(heard)) => self.fetch_next(cx, heard),
             (Step::Looked | Step::Choosing, None) => self.rest(cx),
-            (Step::Fetching(fetch), _) if cx.since(fetch.made) > cx.timing.hung * 5 => self.rest(cx),
+            (Step::Fetching(fetch), _) if fetch.is_overdue(cx) => self.rest(cx),
             _ => {}
         }
     }
@@ -329,6 +329,22 @@ mod tests {
             gaps.handle_repaired(&mut cx, FeedRepair { ranges, damage: Vec::new(), has_gap: false });
             gaps.fetch_next(&mut cx, ReplicaSet::EMPTY);
             assert!(!gaps.has_fetched_after(Slot(0)));
+        }
+    }
+
+    #[test]
+    fn a_file_is_awaited_for_as_long_as_it_keeps_coming() {
+        let mut cx = Context::example();
+        let fetch = Fetch::new(&mut cx, ReplicaId(1), TransferRequest::Feed(Slot(100)));
+        let Some(Action::Call { call, .. }) = cx.actions.pop_front() else { panic!("it asks") };
+        let (mut gaps, none) =
+            (Gaps { step: Step::Fetching(fetch), ..Gaps::new(Slot(0)) }, ReplicaSet::EMPTY);
+        let holders = Holders { epoch: Epoch(1), heard: None, gone: none, possible: none, is_hurried: true };
+        for second in 1..=66 {
+            cx.awake = cx.awake + cx.timing.hung;
+            gaps.advance(&mut cx, holders);
+            assert_eq!(matches!(gaps.step, Step::Fetching(_)), second <= 65, "after {second} s");
+            cx.note_reply_progress(if second <= 60 { call } else { CallId(call.0 + 1) });
         }
     }
 

@@ -47,7 +47,7 @@ impl PastEntries {
             self.lacking = ReplicaSet::EMPTY;
         }
         let entries = self.take_arrived(cx, witnesses.configuration, needs);
-        self.calls.retain(|_, (_, made)| cx.since(*made) <= cx.timing.hung * 5);
+        self.calls.retain(|call, (_, made)| cx.silence_of(*call, *made) <= cx.timing.hung * 5);
         if entries.is_empty() && self.pace.allows(cx.awake) {
             self.ask(cx, witnesses);
         }
@@ -57,8 +57,9 @@ impl PastEntries {
     fn ask(&mut self, cx: &mut Context, Witnesses { nodes, configuration }: Witnesses) {
         let request = TransferRequest::PastEntries { epoch: configuration.epoch, after: self.has.slot };
         // A call to a machine that was down may never end.
-        let recent = self.calls.values().filter(|&&(_, made)| cx.since(made) < cx.timing.hung);
-        let awaited: ReplicaSet = recent.map(|&(witness, _)| witness).collect();
+        let recent =
+            self.calls.iter().filter(|&(&call, &(_, made))| cx.silence_of(call, made) < cx.timing.hung);
+        let awaited: ReplicaSet = recent.map(|(_, &(witness, _))| witness).collect();
         for witness in (self.source.take().map_or(nodes, ReplicaSet::only) - self.lacking - awaited).iter() {
             self.calls.insert(cx.call(witness, request.clone()), (witness, cx.awake));
         }

@@ -75,7 +75,9 @@ impl Absence {
     fn is_filling_feed(&mut self, cx: &Context, own: &Report, theirs: &Report) -> bool {
         let Some(end) = theirs.feed_whole_after else { return false };
         let (before, moved_at) = self.feed_gap.get_or_insert((end, cx.awake));
-        if std::mem::replace(before, end) > end {
+        if std::mem::replace(before, end) > end && !Bug::FeedIsNoProgress.is_planted() {
+            // Only now is it known that the wait for this file was no idling.
+            self.idle = self.idle.saturating_sub(cx.since(*moved_at));
             *moved_at = cx.awake;
         }
         let tuning = &cx.config.tuning;

@@ -363,6 +363,11 @@ impl Node {
         self.cx.act(Action::Reply { call: CallId(reader), reply: TransferReply::FeedRanges(ranges) });
     }
 
+    /// Takes the driver's word that more of a long reply has come, such as a file of the feed.
+    pub fn note_reply_progress(&mut self, call: CallId) {
+        self.cx.note_reply_progress(call);
+    }
+
     pub(super) fn handle_reply_for_feed(&mut self, call: CallId, reply: Option<&TransferReply>) {
         self.handover.handle_reply(call, reply);
         if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {

@@ -10,7 +10,7 @@
 use storage::Job;
 use types::feed::{Ranges, Run};
 use types::planted::Bug;
-use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
+use types::{Epoch, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::{Context, Pace};
 use crate::feed::{Fetch, Fetched, Survey};
@@ -76,9 +76,8 @@ impl FeedCopy {
         matches!(self.step, Step::Done { leaves_gap: true }) && !Bug::CopierKeepsNoOldState.is_planted()
     }
 
-    /// When the call for a file was made, if one is in flight.
-    pub fn waiting_since(&self) -> Option<Moment> {
-        if let Step::Fetching(fetch) = &self.step { Some(fetch.made) } else { None }
+    pub fn is_overdue(&self, cx: &Context) -> bool {
+        matches!(&self.step, Step::Fetching(fetch) if fetch.is_overdue(cx))
     }
 
     pub fn advance(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch) {

@@ -251,7 +251,11 @@ impl Rebuild {
             return;
         }
         let has_source = self.source.is_some_and(|source| sources.contains(source));
-        let is_overdue = |made: Moment| cx.since(made) > cx.timing.hung * 5;
+        // The first source is left even if it is merely slow, as another may be faster.
+        let may_do_better = self.last_source == cx.me() && sources.len() > 1;
+        let is_overdue = |call: CallId, made: Moment| {
+            (if may_do_better { cx.since(made) } else { cx.silence_of(call, made) }) > cx.timing.hung * 5
+        };
         match &mut self.step {
             Step::SettingAside(_) if cx.jobs_in_flight > 0 => {}
             Step::SettingAside(end) => {
@@ -268,7 +272,9 @@ impl Rebuild {
             Step::Asking(_) if configuration.epoch == Epoch(0) => {
                 self.step = Step::Offered(Arc::new(Checkpoint::empty()))
             }
-            Step::Asking(Some((_, made))) if !has_source || is_overdue(*made) => self.start_over(cx),
+            Step::Asking(Some((call, made))) if !has_source || is_overdue(*call, *made) => {
+                self.start_over(cx)
+            }
             Step::Asking(call @ None) if self.next_call <= cx.awake => {
                 self.source = choose_source(self.source, self.last_source, sources);
                 *call = self.source.map(|source| (cx.call(source, TransferRequest::Checkpoint), cx.awake));
@@ -296,7 +302,7 @@ impl Rebuild {
                 let checkpoint = checkpoint.clone();
                 self.go_on_with_whole_feed(cx, configuration, checkpoint)
             }
-            Step::Feeding(_, feed) if feed.waiting_since().is_some_and(is_overdue) => self.start_over(cx),
+            Step::Feeding(_, feed) if feed.is_overdue(cx) => self.start_over(cx),
             Step::Feeding(_, feed) if has_source => {
                 feed.advance(cx, self.source.expect("it has a source"), configuration.epoch)
             }
@@ -316,7 +322,9 @@ impl Rebuild {
                 });
                 self.step = Step::Loading;
             }
-            Step::Copying(copying) if copying.calls.values().any(|(_, made)| is_overdue(*made)) => {
+            Step::Copying(copying)
+                if copying.calls.iter().any(|(call, (_, made))| is_overdue(*call, *made)) =>
+            {
                 self.start_over(cx)
             }
             // A source that falls silent is only left for another. If it was merely paused, the replica goes on.
