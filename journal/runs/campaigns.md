@@ -109,6 +109,24 @@ and 700 at c986db49.
 Seed 10088224 draws `give_up_silent_replicas`, a setting for tests that is off by default. A replica counted 81 ms of its peer's silence, which is that run's `replace_after`, and gave up its disk as the setting says.
 The check of copies did not count the peer as silent, and so called that release groundless. We suspect that it takes the peer's datagrams, which a fault had delayed by 49 ms, for signs of life where the replica does not. That was not confirmed, and neither side was changed. The setting has [since been deleted](../decisions/fast-failover.md).
 
+## At 15e03a38 and after
+
+These ran at 15e03a38, from seed 5700000000 on, as six processes of `clockwork-sim --profile NAME --from N --seeds 100 --threads 1` on a busy machine.
+
+| Profile | Seeds | Seeds in a core's minute | Failed |
+| --- | --- | --- | --- |
+| `lasting-faults` | 1,800 | 43 | None |
+| `sites` | 1,700 | 23 | None |
+| `splits` | 1,700 | 25 | [5700000733](../bugs/child-counts-time-from-a-clock-that-was-set-back.md), which is fixed |
+
+We also built 0387cf31, and traced its two unexplained seeds.
+
+- Seed 1200011298 was [a false warning](../bugs/restarted-witness-passes-for-a-member.md) that today's code still gave. It is fixed.
+- In seed 1200019135 the shard answered within 5 ms, but with `too_old`. Ledger time was a second ahead of the gateways, as Rule 5 allows. So a new ID was already older than the retry window of 47 ms, and Rule 12 let the full table refuse it.
+  That takes a window shorter than the 5 s by which ledger time may lead, and the default is 120 s. Nothing was changed.
+
+Seed 10088224 was not traced, as the setting that it needs is gone.
+
 ## What we learned
 
 - **No run gave a wrong answer, but one lost a shard.** It took rot in one entry, a restart and a power cut in the right order, and
