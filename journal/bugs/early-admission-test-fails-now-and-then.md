@@ -1,6 +1,6 @@
 # A test of the older feed sets its stage by a race
 
-Severity: tests. Status: fixed in part. Date: 2027-01-09.
+Severity: tests. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** A run of all cluster tests on an overloaded host.
 
@@ -9,9 +9,14 @@ Severity: tests. Status: fixed in part. Date: 2027-01-09.
 **Cause.** A recruit is now admitted without that feed only if its shard cannot serve meanwhile. The test restarted the only replica for that, but the recruit must have caught up,
 and its word must arrive within the few milliseconds of the restart. Otherwise it rightly fetches the feed first.
 
-**Fix.** The test waits until the recruit has caught up, and sets its stage again, up to five times, if the recruit was admitted with the feed. What it then demands is unchanged.
-Three ways to a lasting stage failed: leaving the replica down, `min_copies = 1`, and a witness's folder that cannot be opened. None reached the test's end in the time that we gave it.
+Four more tests needed a new disk to go on lacking the feed. They had about 8 s for that, and not the minute that their comment said, since a recovering replica had come to fetch at the full rate.
 
-**Tests.** That test passed eight runs of eight, each within the time of one attempt. It still fails if five attempts in a row miss the stage.
+**Fix.** A recruit need not wait for what an archive has. So the test now archives the feed first, and restarts nothing. All five tests make their long feed mostly of reads, which leave no IDs.
+The ledger is then small enough to copy at 1 KiB a second, and at that rate the feed takes about ten minutes.
 
-**Cost.** None.
+**What failed.** The first fix set the stage again, up to five times. Three ways to a lasting stage never reached the test's end: leaving the replica down, `min_copies = 1`, and a witness's folder that cannot be opened.
+A lower rate alone would not do, as 30,000 payments make 490 KiB of checkpoint and less than 768 KiB of feed.
+
+**Tests.** Each of the five passed eight runs of eight on an overloaded host. They also pass with a sleep of 150 s put where they used to race.
+
+**Cost.** Each test takes 10 s or more to make its feed. This one no longer reaches an admission during a restart of the only replica.

@@ -14,7 +14,7 @@ use harness::Layout;
 use harness::rig::Harness;
 use serde::Deserialize;
 use serde_json::json;
-use types::{Grid, NodeId, NodeSet};
+use types::{AccountId, Grid, NodeId, NodeSet};
 
 use crate::support::{
     Background, CommandLine, PAIR, R0S0, R1S0, clockwork, command, eventually, new_id, states, status_when,
@@ -334,20 +334,38 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     harness.run("replica remove --lose-older-feed").exits(0).says("Drained r1s0");
 }
 
-/// The accounts take seconds at this rate, and the feed about a minute.
-fn with_slow_copies(cluster_file: &str) -> String {
-    format!("copy_bytes_per_s = \"128KiB\"\n{cluster_file}")
+/// The feed of `with_a_long_feed` has so many files of 64 KiB.
+const LONG_FEED_FILES: usize = 12;
+
+/// The ledger takes only a few KiB, as reads add blocks to the feed and leave no IDs.
+fn with_a_long_feed(layout: Layout) -> Harness {
+    let harness = Harness::started(&layout.set("feed_bytes", "1MiB").set("log_bytes", "1MiB"));
+    harness.decide("open --account 1 --balance 100").exits(0);
+    let credentials = || harness.cluster().credentials_for(tls::Role::Issuer).unwrap();
+    let client = eventually("a gateway", || harness.connect(credentials()).ok());
+    let files = |node| fs::read_dir(harness.local().data_dir(node).join("feed")).map_or(0, Iterator::count);
+    while PAIR.nodes().iter().any(|node| files(node) < LONG_FEED_FILES) {
+        let reads = (0..100).map(|_| client.balance(AccountId(1)));
+        let one_in_each_slot: Vec<_> = reads.inspect(|_| thread::sleep(Duration::from_millis(1))).collect();
+        one_in_each_slot.into_iter().for_each(|read| _ = read.wait());
+        _ = client.authorize(AccountId(1), client.new_id(), 1).wait();
+    }
+    harness
+}
+
+/// Such a process copies that ledger within seconds, and takes about ten minutes for that feed, which is all that a test may run.
+fn start_with_slow_copies(harness: &Harness, process: &str) -> Background {
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    fs::write(harness.path().join("slow.toml"), format!("copy_bytes_per_s = \"1KiB\"\n{file}")).unwrap();
+    Background::start(harness.path(), &format!("{process} --cluster slow.toml"))
 }
 
 #[test]
 fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
-    let mut harness = start(PAIR, "2MiB");
-    load(harness.path(), "--rate 10000 --seconds 3");
+    let mut harness = with_a_long_feed(Layout::small(PAIR));
     harness.kill(R0S0);
     harness.wipe(R0S0).unwrap();
-    let file = fs::read_to_string(harness.local().file()).unwrap();
-    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
-    let _node = Background::start(harness.path(), "node --name r0s0 --cluster slow.toml");
+    let _node = start_with_slow_copies(&harness, "node --name r0s0");
     status_when(harness.path(), "the admission", |status| states(status) == ["fetching", "serving"]);
     harness.run("status").exits(0).says("r0s0: it has yet to fetch the older feed");
     crate::monitoring::wait_for_page(&harness, "/readyz", 503, "fetching");
@@ -367,8 +385,22 @@ fn a_wait_gives_up_while_the_nodes_read_a_long_feed() {
 
 #[test]
 fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
-    let (mut harness, _spare) =
-        (0..5).find_map(|_| with_a_recruit_admitted_early()).expect("no member ever lacked the older feed");
+    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("replace_after_millis", 5_000);
+    let mut harness = with_a_long_feed(layout.set("archiver", "settlement"));
+    // A recruit is admitted before it has what an archive has.
+    harness.run("archive --to out --until-now").exits(0);
+    harness.kill("spare0");
+    let _spare = start_with_slow_copies(&harness, "spare --name spare0");
+    harness.kill(R1S0);
+    status_when(harness.path(), "the replacement", |status| {
+        let shard = &status["shards"][0];
+        status["serving"] == true
+            && shard["members"] == json!(["r0s0", "spare0"])
+            && shard["witnesses"] == json!([])
+    });
+    eventually("the recruit to lack the older feed", || {
+        harness.run("status").stdout.contains("spare0: it has yet to fetch the older feed").then_some(())
+    });
     harness.start(R1S0).unwrap();
     eventually("the old node", || {
         harness.run("status").stdout.contains("keeps its disk until the members have its feed").then_some(())
@@ -376,45 +408,12 @@ fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
     harness.run(&format!("move {}", elsewhere(&harness, R1S0))).fails_with("r1s0 has lost its place");
 }
 
-/// Has spare0 replace r1s0 before it has the older feed. That takes its word reaching r0s0 within the few milliseconds in which that
-/// restarts, so it may fail.
-fn with_a_recruit_admitted_early() -> Option<(Harness, Background)> {
-    let layout = Layout::small(Grid { spares: 1, ..PAIR }).set("feed_bytes", "2MiB").set("log_bytes", "1MiB");
-    let mut harness = Harness::started(&layout.set("replace_after_millis", 5_000));
-    load(harness.path(), "--rate 10000 --seconds 3");
-    harness.kill("spare0");
-    let file = fs::read_to_string(harness.local().file()).unwrap();
-    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
-    let spare = Background::start(harness.path(), "spare --name spare0 --cluster slow.toml");
-    harness.kill(R1S0);
-    let is_the_recruits = |line: &str| line.contains("caught up with") && !line.contains("witness_of");
-    eventually("the recruit to catch up", || spare.output().lines().any(is_the_recruits).then_some(()));
-    harness.kill(R0S0);
-    harness.start(R0S0).unwrap();
-    status_when(harness.path(), "the replacement", |status| {
-        let shard = &status["shards"][0];
-        status["serving"] == true
-            && shard["members"] == json!(["r0s0", "spare0"])
-            && shard["witnesses"] == json!([])
-    });
-    let is_short = |_| harness.run("status").stdout.contains("spare0: it has yet to fetch the older feed");
-    (0..10).any(is_short).then_some((harness, spare))
-}
-
-/// Gives r1s0 a new disk, and has it take minutes to fetch the feed that r0s0 has.
+/// Gives r1s0 a new disk, which goes on lacking the feed that r0s0 has.
 fn with_the_feed_on_one_disk(layout: Layout) -> (Harness, Background) {
-    let mut harness = Harness::started(&layout.set("feed_bytes", "4MiB").set("log_bytes", "1MiB"));
-    // The feed is to have many files, however slow the machine is.
-    let files = || fs::read_dir(harness.local().data_dir(R0S0).join("feed")).map_or(0, Iterator::count);
-    eventually("a long feed", || {
-        harness.run(&format!("load {TERMS} --gateways 2 --rate 20000 --seconds 1"));
-        (files() >= 8).then_some(())
-    });
+    let mut harness = with_a_long_feed(layout);
     harness.kill(R1S0);
     harness.wipe(R1S0).unwrap();
-    let file = fs::read_to_string(harness.local().file()).unwrap();
-    fs::write(harness.path().join("slow.toml"), with_slow_copies(&file)).unwrap();
-    let node = Background::start(harness.path(), "node --name r1s0 --cluster slow.toml");
+    let node = start_with_slow_copies(&harness, "node --name r1s0");
     eventually("the new disk to serve", || {
         harness.run("status").stdout.contains("r1s0: it has yet to fetch the older feed").then_some(())
     });
