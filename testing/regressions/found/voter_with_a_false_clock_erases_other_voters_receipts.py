@@ -8,14 +8,20 @@ Came: its receipt is gone, and the shard stops. Needs network and mount namespac
 """
 
 import os
+import shlex
 import sys
 import time
+from pathlib import Path
 
 from lib import faketime_libraries, give_up
 from machines import CONTROL, World, verdict
 
 if "--inside" not in sys.argv:
-    mount = 'mount -t tmpfs tmpfs /dev/shm || exit 2; exec "$@"'
+    # The programs may themselves lie in /dev/shm, and must stay in sight.
+    paths = [Path(it).resolve() for it in (sys.prefix, *sys.argv[:2])]
+    kept = {shlex.quote(it.parts[3]) for it in paths if it.is_relative_to("/dev/shm")}
+    binds = "".join(f" && mkdir /dev/shm/{it} && mount --no-canonicalize --bind ./{it} /dev/shm/{it}" for it in kept)
+    mount = f'(cd /dev/shm && mount -t tmpfs tmpfs /dev/shm{binds}) || exit 2; exec "$@"'
     os.execvp("unshare", ["unshare", "--mount", "sh", "-c", mount, "sh", sys.executable, *sys.argv, "--inside"])
 w, other = World([1, 2], [3], voters=[1, 2, 3], crash_after=400).up(), World([11, 12], [13], voters=[11, 12, 13])
 w.open(7, 1000)
