@@ -54,11 +54,8 @@ Independent readers named most of these.
 | `query_silently_misses_a_shard.py` checks the guide's query, and not a plain one. | | Each shard has its own progress, so a query must read `_coverage.json`. |
 | The test of unknown answers pauses one shard at a time. | | An edge without a card key [asks one shard first](keyless-edge-takes-silence-for-no-key.md). The test still sees both listeners answer as unknown. |
 | `one_hold_with_many_captures_stops_exceptions_and_clear.py` could not set its stage. | It holds unchanged, now that [bursts are taken](burst-on-long-purchases-is-refused.md). | |
-
-These have no stricter successor yet:
-
-- `second-source-hides-a-gap` copies at 384 KiB a second, not 256. Both `rule-18` scenarios have witnesses of 6 MiB, not 4, and no planted bug. Their old scripts could return as runs before finalizing.
-- `power_cuts_lose_nothing.py` lets an operator give up a destroyed folder at every stage. It should do so only if every member had stopped.
-- `running_voters_bear_out_no_suspension.py` would now pass by the boot clock alone.
-- The simulator's `give-up` now gives up a process's witness too.
-- Three scripts of `found/` follow the mended manual, and not the one against which they first failed: `going_back_after_finalizing_stops_the_archive.py`, `runbook_for_a_late_reader_shuts_the_live_archive.py` and `runbook_for_a_differing_replay_loses_every_later_payment.py`.
+| `second-source-hides-a-gap` copies at 384 KiB a second, not 256. Two `rule-18` scenarios have witnesses of 6 MiB, not 4, and had no planted bug. | All three old scripts are back, with `-before-finalizing` in their names. The four of Rule 18 must fail with `BaseNeverMoves` planted. | The old sizes after finalizing, as records of results take space in the log. |
+| `power_cuts_lose_nothing.py` let an operator give up a destroyed folder at every stage. | It does so only if every replica of the shard has stopped in that step. Any other wait fails it. | |
+| `running_voters_bear_out_no_suspension.py` would now pass by the boot clock alone. | In `rule-5-voters-bear-out-a-suspension` the hosts' kernels know nothing of the suspension. It failed when we stopped the voters too. `a_reply_tells_the_monotonic_clock_of_this_life` checks that real voters send that clock. | Such a suspension of real processes, as no fault that we can inject stops their boot clock. |
+| The simulator's `give-up` now gives up a process's witness too. | It needs none. The real command has done so since 0.3, and a node ignores the order for a part on which the configuration does not rely. | An order for the replica alone, which no operator can give. |
+| Three scripts followed the mended manual: `going_back_after_finalizing_stops_the_archive.py`, `runbook_for_a_late_reader_shuts_the_live_archive.py` and `runbook_for_a_differing_replay_loses_every_later_payment.py`. | Each chooses its steps by the manual's text, as the second already did. With the earlier pages all three show their bugs. | Each looks only for the words that mended its page. |

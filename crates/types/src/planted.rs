@@ -200,6 +200,8 @@ pub enum Bug {
     TrustWipedWitness,
     /// A witness whose base has just moved judges its ring by the old base, and stays full.
     FullAfterBaseMoved,
+    /// Rule 18: a witness keeps entries that no retired replica needs.
+    BaseNeverMoves,
     /// A witness logs more beyond the commit than a replica's log can take.
     WitnessOutrunsReplicas,
     /// A standby keeps the log that it has, whatever `witness_bytes` says.

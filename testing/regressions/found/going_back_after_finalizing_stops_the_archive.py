@@ -4,7 +4,7 @@ Steps: take the backup of step 1 of upgrading.md with 0.3, upgrade, copy the arc
 backup with 0.3 by the runbook, with the archive's copy, and run its archiver with `--after-restore`.
 Expected: it "takes out what came after the backup", or upgrading.md says what else to do.
 Came, with the same archive: the archiver exits with "the archive's file ... is damaged ... put a sound copy back" of a sound file. The notice stays, so no reader works.
-Control: nothing is resolved after finalizing. Needs CLOCKWORK_0_3. The script follows the manual's text, and must change with it.
+Control: nothing is resolved after finalizing. Needs CLOCKWORK_0_3. The script uses the copy only if the manual's text says so.
 """
 
 import json
@@ -39,7 +39,9 @@ old.cli("archive", "--until-now", check=True)
 old.kill_all()
 
 c = Ledger(release, port=7200, init=False)
-Path(c.file).write_text(with_archive.replace("/archive", "/copy") + c.text)
+guide = (Path(__file__).resolve().parents[3] / "docs/operating/upgrading.md").read_text()
+uses_copy = "copy [the archive]" in guide and "Give that cluster the archive's copy" in guide
+Path(c.file).write_text((with_archive.replace("/archive", "/copy") if uses_copy else with_archive) + c.text)
 for name in c.voters:
     c.start(name)
 c.cli("restore", "--from", backup, "--name", "r0s0,r1s0", check=True)

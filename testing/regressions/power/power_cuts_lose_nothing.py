@@ -397,7 +397,7 @@ class Round:
         s.style, sizes = style, SIZES | {'usual': {}, 'patient': dict(replace_after_millis=9000, hung_after=600),
                                          'witnesses': {f'spares.{n}.witness_only': 'true' for n in others} | {'witness_bytes': '12MiB'}}[style]
         s.c = c = lib.Cluster(BINARY, setting('PORT', 24000), replicas, shards, spares=spares, feed_bytes=feed, **sizes, **folders)
-        s.destroyed = set()
+        s.destroyed, s.ran_on = set(), set()
         c.env = {n: aim.env for n, aim in s.aims.items()}
         s.archive, s.down, s.held, s.load = s.disks['archive'].path + '/archive', set(s.names), set(), None
         s.cut(['arbiter'], counts=False)  # The power fails just after `init`.
@@ -408,7 +408,7 @@ class Round:
         running = [n for n in names if n in s.c.procs]
         for n in running: s.c.procs[n].kill()
         for n in running: s.c.procs[n].wait()
-        s.down |= set(names)
+        s.down |= set(names); s.ran_on -= set(names)
     def cut(s, names, counts=True):
         s.kill(names)
         for n in names: s.disks[n].cut(s.rng.choice([0, s.rng.getrandbits(30), s.rng.getrandbits(30)]))
@@ -421,8 +421,8 @@ class Round:
                 expect(is_excused, f'{n} ended by itself with {s.c.procs[n].returncode}: {last}')
     def destroy(s, n): s.disks[n].wipe(); s.destroyed.add(n); COUNTS['disks destroyed'] += 1; say('destroyed', n)
     def give_up_destroyed(s):
-        """Only a destroyed disk may need an operator. A good one is left, so the checks excuse nothing for it."""
-        for shard, names in s.c.awaited().items() if s.destroyed else []:
+        """Only a destroyed disk may need an operator, and only if every replica had stopped. A good one is left, so the checks excuse nothing for it."""
+        for shard, names in s.c.awaited().items() if s.destroyed and not s.ran_on else []:
             if names and names <= s.destroyed: COUNTS['folders given up'] += s.c.accept_loss(shard).returncode == 0; say('gave up', names)
     def expect_wait(s, n):
         s.start(); end = time.time() + 45
@@ -486,6 +486,7 @@ class Round:
         try: replicas, spares = s.roles()
         except (ValueError, IndexError, KeyError, TypeError): return
         if len(replicas) <= s.f: return
+        s.ran_on = set(replicas)
         rng.shuffle(replicas); first, second = replicas[:2]; spare = rng.choice(spares + spares[:1] * 3) if spares else second; say('stage', stage, replicas, spares)
         lap = lambda: time.sleep(rng.choice([.3, 1.2, 2.2]))
         if stage == 'plain':

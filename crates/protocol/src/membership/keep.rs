@@ -39,6 +39,7 @@ pub fn latest_base(
 ) -> Option<Point> {
     let may_be_named = !configuration.listed().contains(me) && !Bug::OfferedStretchShrinks.is_planted();
     match floor(configuration, me).or(configuration.floor().filter(|_| may_be_named)) {
+        _ if Bug::BaseNeverMoves.is_planted() => None,
         Some(floor) => Some(floor).filter(|floor| floor.slot <= committed.slot),
         None => Some(committed).filter(|it| is_open || it.slot <= configuration.last_cut().slot),
     }
