@@ -6,13 +6,14 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use config::Cluster;
 use protocol::Stuck;
+use protocol::recover::{LossRefusal, accept_loss, holders};
 use protocol::transport::datagram::Standing;
 use server::admin::{self, Lineup};
 use tls::Role;
 use types::{Configuration, MemberId, NodeId, ReplicaSet};
 
 use super::accept_loss::waiting;
-use super::each_shard;
+use super::{each_shard, gather_testimonies};
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::say;
 use crate::survey::survey;
@@ -89,7 +90,8 @@ fn expect_gone(cluster: &Cluster, configuration: &Configuration, name: &str) -> 
     Ok(())
 }
 
-/// A disk is given up by a change of epoch, and none comes while the members that may have the end of the log are missing (Rule 10).
+/// A disk is given up by a change of epoch, and none comes while the members that may have the end of the log are missing (Rule 10),
+/// or while no replica can reach the end of a witness's (Rule 17).
 fn expect_no_missing_member(
     cluster: &Cluster,
     configuration: &Configuration,
@@ -101,12 +103,24 @@ fn expect_no_missing_member(
     for (shard, stuck) in waiting(cluster, others) {
         ensure!(
             shard != configuration.shard
-                || !matches!(stuck, Stuck::Missing { .. } | Stuck::NoGoodDisk { .. }),
+                || (matches!(stuck, Stuck::NoReplica { .. }) && may_catch_up(cluster, configuration)),
             "nothing was changed, as {stuck}. Giving up a disk does not end that wait; if no better disk can be brought back, \
              run `clockwork recover accept-loss`"
         );
     }
     Ok(())
+}
+
+/// Whether a replica with a place is on its way to the end of the log, so that the shard needs no operator.
+fn may_catch_up(cluster: &Cluster, configuration: &Configuration) -> bool {
+    let (testimonies, _) = gather_testimonies(cluster, configuration.shard);
+    matches!(
+        accept_loss(configuration.shard, holders(configuration, cluster.grid.replicas), &testimonies),
+        Err(LossRefusal::Fetching(_)
+            | LossRefusal::NotReady(_)
+            | LossRefusal::NotLost(_)
+            | LossRefusal::NotWaiting)
+    )
 }
 
 /// Each order is for one epoch, and a member leaves the lists only by way of the next. So it is repeated until they lack the node.
