@@ -118,6 +118,24 @@ tests:
               summary: "Replicas of shard 0 disagree, and it answers nothing more"
               runbook: docs/operating/runbook.md#clockworkreplicasdisagree
 
+  - name: does not say that replicas disagree when only a spare's replay differs
+    interval: 15s
+    input_series:
+      - series: clockwork_node_info{job="clockwork", instance="a", shard="0"}
+        values: 1x80
+      - series: clockwork_state{job="clockwork", instance="a", state="replay_differs"}
+        values: 0x3 1x10
+    alert_rule_test:
+      - { alertname: ClockworkReplicasDisagree, eval_time: 1m, exp_alerts: [] }
+      - { alertname: ClockworkReplayDiffers, eval_time: 30s, exp_alerts: [] }
+      - alertname: ClockworkReplayDiffers
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: critical }
+            exp_annotations:
+              summary: "The replay of a differs from what was answered"
+              runbook: docs/operating/runbook.md#clockworkreplaydiffers
+
   - name: fires when a node is stuck for longer than a moment
     interval: 15s
     input_series:

@@ -68,6 +68,13 @@ groups:
           summary: "Replicas of shard {{ $labels.shard }} disagree, and it answers nothing more"
           runbook: docs/operating/runbook.md#clockworkreplicasdisagree
 
+      - alert: ClockworkReplayDiffers
+        expr: count by (job, instance) (clockwork_state{state="replay_differs"} == 1)
+        labels: { severity: critical }
+        annotations:
+          summary: "The replay of {{ $labels.instance }} differs from what was answered"
+          runbook: docs/operating/runbook.md#clockworkreplaydiffers
+
       - alert: ClockworkEpochStuck
         expr: count by (job, shard) (clockwork_node_info and on (job, instance) clockwork_stuck == 1)
         for: 30s

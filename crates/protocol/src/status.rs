@@ -165,6 +165,8 @@ pub enum State {
     Stalled,
     /// It knows of replicas that disagree (Rule 4).
     Diverged,
+    /// A spare's replica that decides otherwise than the log records, and has fallen silent. Its shard goes on. Records need version 16.
+    ReplayDiffers,
 }
 
 impl State {
@@ -177,6 +179,7 @@ impl State {
             Self::Sealed => "sealed",
             Self::Stalled => "stalled",
             Self::Diverged => "diverged",
+            Self::ReplayDiffers => "replay_differs",
         }
     }
 }

@@ -164,6 +164,7 @@ fn status_names_the_differing_replay_of_a_spare_that_is_also_the_witness() {
         Some(harness.run("status").stdout).filter(|it| it.contains("its replay differs"))
     });
     assert!(!status.contains("disagree"), "{status}");
+    assert!(!status.contains("diverged"), "the alert and the status page go by the state: {status}");
     harness.decide(&format!("authorize --account {} --amount 1", CARD + 1)).exits(0);
 }
 

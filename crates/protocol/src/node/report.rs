@@ -173,6 +173,11 @@ impl Node {
         matches!(self.shard_state, ShardState::Loaded(_, Role::Open(_) | Role::Sealed))
     }
 
+    /// Whether its replay has differed, so that it is of no use until its process restarts.
+    pub fn is_mute(&self) -> bool {
+        self.is_mute
+    }
+
     /// Totals since the process started.
     pub fn counters(&self) -> &crate::Counters {
         &self.cx.counters
@@ -237,7 +242,11 @@ impl Node {
         Status {
             shard: cx.shard(),
             is_witness: cx.is_witness(),
-            state: if self.has_diverged { State::Diverged } else { state },
+            state: match state {
+                _ if self.is_mute => State::ReplayDiffers,
+                _ if self.has_diverged => State::Diverged,
+                other => other,
+            },
             epoch: self.epoch(),
             members: cx.grid().nodes_of(cx.shard(), members),
             witnesses: processes(members.witnesses()),

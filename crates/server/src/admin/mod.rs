@@ -116,7 +116,7 @@ impl ProcessReport {
             State::Standby => 0,
             State::Joining => 1,
             State::Serving => 2,
-            State::Sealed | State::Stalled | State::Diverged => 3,
+            State::Sealed | State::Stalled | State::Diverged | State::ReplayDiffers => 3,
         })
     }
 

@@ -13,8 +13,15 @@ use types::{Class, Grid, NodeId, Outcome};
 
 use crate::admin::{Lineup, ProcessReport};
 
-const STATES: [State; 6] =
-    [State::Joining, State::Serving, State::Sealed, State::Stalled, State::Diverged, State::Standby];
+const STATES: [State; 7] = [
+    State::Joining,
+    State::Serving,
+    State::Sealed,
+    State::Stalled,
+    State::Diverged,
+    State::ReplayDiffers,
+    State::Standby,
+];
 
 /// All that the metrics are made from.
 pub(super) struct Subject<'a> {

@@ -137,7 +137,8 @@ impl<'a> Overview<'a> {
     /// A router does not try another replica after such a refusal.
     fn serves(&self, shard: ShardId) -> bool {
         let can_decide = |status: &Status| {
-            status.members.len() >= status.min_copies.into() && status.state != State::Diverged
+            status.members.len() >= status.min_copies.into()
+                && !matches!(status.state, State::Diverged | State::ReplayDiffers)
         };
         let reports = self.replicas_of(shard).iter().filter_map(|node| self.report_of(node));
         let serving: Vec<_> =
@@ -450,10 +451,10 @@ impl<'a> Overview<'a> {
             }),
             (state == State::Stalled && !unheard.is_empty())
                 .then(|| format!("it misses {} and needs the arbiter", names(self.cluster, unheard))),
-            (state == State::Diverged).then(|| match node.is_spare() && !(members - status.witnesses).contains(node) {
-                true => "its replay differs; follow \"A replay differs\" in docs/operating/runbook.md".into(),
-                false => "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into(),
-            }),
+            (state == State::ReplayDiffers)
+                .then(|| "its replay differs; follow \"A replay differs\" in docs/operating/runbook.md".into()),
+            (state == State::Diverged)
+                .then(|| "replicas disagree; follow \"Replicas disagree\" in docs/operating/runbook.md".into()),
             (!forked.is_empty()).then(|| {
                 let forked = names(self.cluster, forked);
                 format!("its log differs from that of {forked} at the same slot; stop the cluster at once")

@@ -75,6 +75,7 @@ function verdict(processes, scrapes) {
   if (routers.length && !inState(routers, "serving")) return ["No router is seen to serve", "bad"];
   const cutOff = (routers.length ? routers : nodes).filter(({ scrape }) => scrape?.value("ready") && unreachable(scrape).length);
   if (cutOff.length) return [`${cutOff[0].name} cannot reach ${shardsNamed(unreachable(cutOff[0].scrape))}`, "bad"];
+  if (inState(processes, "replay_differs")) return ["A replay differs", "bad"];
   const unseen = routers.length ? 0 : inState(nodes, "out of reach");
   const caveat = unseen ? `, and ${unseen} missing from the totals` : "";
   const isWhole = inState([...nodes, ...routers], "serving") === nodes.length + routers.length;
