@@ -1,6 +1,6 @@
 # An accepted loss gave up answers that the witness had
 
-Severity: lost data. Status: fixed in part. Date: 2027-01-09.
+Severity: lost data. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of replacements.
 
@@ -11,8 +11,8 @@ although the witness ran and had them.
 entries, yet an accepted loss may go on from its log.
 
 **Fix.** Such a replica catches up from a witness while it hears no member replica and no open epoch, and `accept-loss` waits for that. The model already let any joiner fetch.
-The shard still needs the operator, as no listed replica is left. A replica that does not hear the witness cannot fetch, and is not waited for.
-Answers are still lost if [only a retired witness continues its log](dropped-recruit-ignores-a-retired-witness.md).
+The shard still needs the operator, as no listed replica is left.
+At first, answers were still lost if the replica did not hear the witness, or if only a retired witness continued its log. [A second fix](dropped-recruit-ignores-a-retired-witness.md) ended both.
 
 **Tests.** The scenario `dropped-recruit-costs-answers-that-the-witness-has`, which fails with the fix taken out, and `found/dropped_recruit_costs_answers_that_the_witness_has.py`.
 

@@ -56,6 +56,11 @@ So a witness that was sized for sparse traffic fills up to twice as fast, and a 
 **What is left.** Each of these takes a faulty replay and a further fault at once.
 
 - Two replicas answer up to 100 ms before the record is made. If both restart in that time, the replay of those entries is compared only between them. To close that, every answer would need the second commit.
-  The scenario `rule-4-replay-of-the-last-answers-differs` is expected to fail.
+  The scenarios `rule-4-replay-of-the-last-answers-differs` and `rule-4-both-replays-of-the-last-answers-differ` are expected to fail.
+
+  No rule for recovery can close it. Take two runs with the same entries and the same power cut. In one the ledgers go wrong at the restart, and in the other they have decided that way all along.
+  The answers differ, but if nothing that depends on them was synced first, the disks and the replays are the same. A rule that refuses the first run must refuse the second, which is an ordinary power cut.
+  So a digest must be synced before the answer leaves. Demanding two equal replays would miss the second scenario, and would stop a shard whose other folder is damaged until a copy ends.
+  Syncing the digest with its own entry would put the ledger's work before every sync, and needs a new format of the log. Neither of those was built.
 - If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
 - A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.

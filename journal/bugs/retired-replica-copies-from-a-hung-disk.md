@@ -8,7 +8,7 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Cause.** A replica that copies beside its own files goes back to them only if it has no source. A member with a hung disk is still heard, so the copy began again and again.
 
-**Fix.** A hung disk is no source once a member witness continues the replica's own log.
+**Fix.** A hung disk is no source once a member witness continues the replica's own log. That [left out retired witnesses](hung-source-is-not-left-for-a-retired-witness.md) at first.
 
 **Rejected.** Going back whenever a call is overdue. A large replica would load its folder again for one slow call, even with no witness to turn to.
 

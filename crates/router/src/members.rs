@@ -273,13 +273,15 @@ impl Members {
         let failed_replica = self.failed.keys().find(|member| !member.replica.is_witness()).copied();
         let promised = self.replica.as_ref().map(|replica| replica.member()).or(failed_replica);
         let (promised, mut recruited) = (promised.map(|member| member.shard), None);
+        let is_mute = self.replica.as_ref().is_some_and(|replica| replica.is_mute());
+        let is_fit = self.config.has_room && (!is_mute || Bug::SilentSpareIsRecruited.is_planted());
         let mut children = ShardSet::EMPTY;
         let has_many = self.witnesses.len() > MOST_CALLS_IN_TURN;
         let mut workload = self.witnesses.values().fold(Workload::default(), |sum, it| sum.with(&it.node));
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
         {
-            node.set_can_replace(self.config.has_room && promised.is_none_or(|promised| promised == shard));
+            node.set_can_replace(is_fit && promised.is_none_or(|promised| promised == shard));
             let unborn = node.configuration().and_then(|it| Some(it.splitting.as_ref()?.child));
             node.set_has_place(
                 promised.is_some_and(|promised| promised == shard || Some(promised) == unborn),

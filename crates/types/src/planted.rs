@@ -66,12 +66,18 @@ pub enum Bug {
     SleepIsNoTime,
     /// Rule 4: a spare's replica whose replay differs tells its shard that the replicas disagree.
     DifferingReplayIsHeard,
+    /// Rule 4: a spare whose replay has differed goes on offering to be a replica.
+    SilentSpareIsRecruited,
+    /// Rule 4: a joiner is ready before it has replayed what it has fetched to catch up.
+    ReadyBeforeReplay,
     /// The members seal for a hung disk although the shard commits, and nobody can stand in.
     SealForIndispensableDisk,
     /// A member that alone throttles the shard for its checkpoint is never slow.
     SlowCheckpointIsHeeded,
     /// Rule 18: a retired replica goes on copying from a hung disk, although a witness continues its own log.
     CopyFromHungDisk,
+    /// It does so unless the witness that continues its log is a member.
+    HungSourceOutranksRetiredWitness,
     /// Rule 5: the silence of all other clocks ends a member's doubt about its slot clock.
     SilenceEndsDoubt,
     /// Rule 5: so does a voter's clock that was read before the call, and perhaps before the machine was suspended.
@@ -427,6 +433,10 @@ pub enum Bug {
     FeedIsNoProgress,
     /// A replica that has lost its place fetches nothing from a witness, even if no other replica is left.
     DisplacedIgnoresWitness,
+    /// A replica that is not listed fetches only from a witness that is a member, even if no other replica is left.
+    UnlistedIgnoresRetiredWitness,
+    /// An accepted loss waits for a closed stretch that its witness no longer has.
+    LossAwaitsWipedStretch,
     /// The operator cannot give up a witness that has only a closed stretch.
     ClosedStretchIsNeverGivenUp,
     /// The successor of a replica that is moved is ready before it has the older feed.

@@ -36,6 +36,9 @@ pub struct Testimony {
     /// The slot after which it can give others every entry. Nor does 0.3 say this.
     #[serde(default)]
     pub log_from: Option<Slot>,
+    /// Those that have told it that they lack the entry after its last. Nothing else shows that a closed stretch is gone.
+    #[serde(default)]
+    pub asked_in_vain: ReplicaSet,
 }
 
 /// The testimony of each node that answered.
@@ -64,19 +67,26 @@ impl Testimony {
         begun.is_some_and(|it| self.standing.has_other_folder(it.last_cut()))
     }
 
-    /// Whether it is of a listed `replica` whose log one of the listed witnesses among `all` continues.
+    /// Whether it is of a `replica` whose log one of the listed witnesses among `all` continues.
     fn could_fetch_as(&self, replica: ReplicaId, all: &Testimonies) -> bool {
         let (Some(configuration), Some(end)) = (&self.configuration, self.standing.durable()) else {
             return false;
         };
-        let is_counted = configuration.retired.contains_key(&replica)
-            || (configuration.members.contains_key(&replica) && !self.has_other_folder());
+        let may_fetch = match configuration.members.contains_key(&replica) {
+            true => !self.has_other_folder(),
+            // Under release 0.3, which gives no `log_from`, only a listed replica does.
+            false => configuration.retired.contains_key(&replica) || self.log_from.is_some(),
+        };
         let witnesses = configuration.listed().witnesses().iter().filter_map(|it| all.get(&it));
         let mut stretches = witnesses.filter_map(|it| Some(it.log_from?..it.standing.durable()?.slot));
-        let mut closed = configuration.closed_stretches.iter().filter(|it| it.continues(end.slot));
+        let gone = self.asked_in_vain.filter(|_| !Bug::LossAwaitsWipedStretch.is_planted());
+        let mut closed = configuration
+            .closed_stretches
+            .iter()
+            .filter(|it| it.continues(end.slot) && !gone.contains(it.witness));
         let is_saved =
             closed.any(|it| all.get(&it.witness).and_then(|it| it.standing.durable()) >= Some(it.last));
-        is_counted && (is_saved || stretches.any(|stretch| stretch.contains(&end.slot)))
+        may_fetch && (is_saved || stretches.any(|stretch| stretch.contains(&end.slot)))
     }
 
     /// A configuration that is no older than any in whose epoch the node has confirmed an entry.

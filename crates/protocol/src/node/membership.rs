@@ -2,7 +2,7 @@
 //! configuration has won.
 
 use types::planted::Bug;
-use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, Versions};
+use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, ReplicaSet, Versions};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::context::Context;
@@ -283,9 +283,11 @@ impl Node {
         self.arbiter_client.discard_next_reply();
         self.refresh_report();
         // A joiner keeps its log from its peers while it sets its clock, but it has read its disk, and can speak for it.
-        let standing = match &self.shard_state {
-            ShardState::Loaded(copy, Role::Joiner(catch_up)) => self.joiner_standing(copy, catch_up),
-            _ => self.report.standing,
+        let (standing, asked_in_vain) = match &self.shard_state {
+            ShardState::Loaded(copy, Role::Joiner(catch_up)) => {
+                (self.joiner_standing(copy, catch_up), catch_up.lacking())
+            }
+            _ => (self.report.standing, ReplicaSet::EMPTY),
         };
         Testimony {
             configuration: self.configuration.clone(),
@@ -296,6 +298,7 @@ impl Node {
             is_behind_witness: self.is_behind_witness() && !self.has_left_the_log(),
             host: Some(self.cx.config.place.host),
             log_from: Some(self.report.log_from),
+            asked_in_vain,
         }
     }
 

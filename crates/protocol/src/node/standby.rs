@@ -95,7 +95,10 @@ impl Node {
         if !self.peers.is_resting {
             let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set());
             let peers = if self.report.needs_copies { self.peers.alive() } else { self.peers.awake() };
-            contacts = contacts | members | peers;
+            contacts = contacts | members | peers | self.witnesses_of_last_resort();
+        } else if self.is_listed() {
+            // A replica that has lost its place may need its stretch.
+            contacts = contacts | self.peers.alive().replicas();
         }
         if self.cx.is_witness() {
             // Witnesses that were called together may be named together, and so must hear each other.

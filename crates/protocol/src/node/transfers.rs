@@ -179,8 +179,13 @@ impl Node {
             return ReplicaSet::EMPTY;
         };
         let hung = self.shard_peers_such_that(|it| it.unhealthy == Some(Unhealthy::Disk));
-        let reaching = self.shard_peers_such_that(|it| it.standing.is_member() && it.log_from <= end);
-        hung.filter(|_| !(reaching.witnesses() - hung).is_empty())
+        let listed = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.listed());
+        let reaching = self.shard_peers_such_that(|it| it.log_from <= end);
+        let longer = self.shard_peers_such_that(|it| it.standing.durable().is_some_and(|it| it.slot > end));
+        let former = ((listed & reaching) | self.closed_stretches_after(end)) & longer;
+        let former = former.filter(|_| !Bug::HungSourceOutranksRetiredWitness.is_planted());
+        let continuing = (self.member_sources() & reaching) | former;
+        hung.filter(|_| !(continuing.witnesses() - hung).is_empty())
     }
 
     /// The nodes that a joiner may fetch from: members, as a rule. In a cold start they are the nodes with longer logs
@@ -227,11 +232,13 @@ impl Node {
             true => usual,
             false => usual.replicas() | (self.checkpoint_sources() & longer) | closed,
         };
+        let last_resort = self.witnesses_of_last_resort();
         let from_retired = ((retired & reaching & longer) - unreadable)
-            .filter(|_| configuration.listed().contains(self.cx.me()));
+            .filter(|it| configuration.listed().contains(self.cx.me()) || last_resort.contains(it));
         // A replica whose disk is hung may never answer, so it is asked only for what no retired node has.
         let are_hung = ((usual & reaching) - unreadable).is_empty() && !Bug::AwaitHungReplica.is_planted();
         let choices = [from_retired.filter(|_| are_hung), furthest, usual & reaching, from_retired, too_late];
+        let choices = choices.map(|nodes| if self.is_displaced() { nodes.witnesses() } else { nodes });
         let nodes = choices.into_iter().find(|nodes| !nodes.is_empty()).unwrap_or_default();
         let nodes = if self.cx.is_witness() && !(nodes & prompt).is_empty() { nodes & prompt } else { nodes };
         Sources { nodes, partial: (retired | (closed - members)).filter(|_| !members.is_empty()) }
@@ -253,15 +260,27 @@ impl Node {
         !(self.sources().nodes.witnesses() & self.shard_peers_such_that(goes_on)).is_empty()
     }
 
-    /// Whether it fetches no entries, as it has lost its place. But if the shard has stopped without a replica, its state may be the last,
-    /// and an accepted loss would go on from its log. So it then takes what a witness has.
+    /// Whether it is a replica outside a shard that seems to have stopped without one. An accepted loss would go on from its log,
+    /// listed or not, so it takes all that the witnesses have.
+    fn may_be_last(&self) -> bool {
+        matches!(self.shard_state, ShardState::Loaded(LocalCopy::Replica(_), Role::Joiner(_)))
+            && self.member_sources().replicas().is_empty()
+            && self.shard_peers_such_that(|it| it.standing == Standing::Open).is_empty()
+            && !Bug::DisplacedIgnoresWitness.is_planted()
+    }
+
+    /// The witnesses that the shard counts on, if this replica [may be the last](Self::may_be_last).
+    pub(super) fn witnesses_of_last_resort(&self) -> ReplicaSet {
+        let is_due = self.may_be_last() && !Bug::UnlistedIgnoresRetiredWitness.is_planted();
+        self.configuration
+            .as_ref()
+            .filter(|_| is_due)
+            .map_or(ReplicaSet::EMPTY, |it| it.relied_on().witnesses())
+    }
+
+    /// Whether it fetches no entries, as it has lost its place.
     pub(super) fn has_left_the_log(&self) -> bool {
-        let may_be_last = || {
-            self.member_sources().replicas().is_empty()
-                && self.shard_peers_such_that(|it| it.standing == Standing::Open).is_empty()
-                && !Bug::DisplacedIgnoresWitness.is_planted()
-        };
-        self.is_displaced() && !(may_be_last() && self.is_behind_witness())
+        self.is_displaced() && !self.may_be_last()
     }
 
     /// A member's disk that is short of the last cut was rolled back. Brought up to the cut, it would pass for good

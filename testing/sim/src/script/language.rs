@@ -91,6 +91,8 @@ pub enum Command {
         #[arg(long, num_args = 1..)]
         without: Vec<String>,
     },
+    /// The same, and fails if it is refused.
+    AcceptLoss,
     /// From now on the operator runs it for any shard that waits only for members which run, but have lost their folders.
     GiveUpLostFolders,
     /// The operator runs `recover accept-time`.

@@ -104,6 +104,9 @@ impl<'a> Player<'a> {
             Command::OfferLoss { without } => {
                 _ = self.world.accept_loss_without(ShardId(0), self.nodes(without))
             }
+            Command::AcceptLoss => {
+                demand!(self.world.accept_loss(ShardId(0)), Progress, "the operator may not accept the loss")
+            }
             Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
             Command::AcceptTime => self.world.confirm_time(),
             Command::Allow => self.allow(),

@@ -24,6 +24,7 @@ fn testimony(epoch: u64, standing: Standing) -> Testimony {
         standing,
         stuck: None,
         is_behind_witness: false,
+        asked_in_vain: ReplicaSet::EMPTY,
         host: None,
         log_from: None,
     }

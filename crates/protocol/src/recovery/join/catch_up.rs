@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, Slot};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot};
 
 use super::pipeline::{Arrival, Pipeline};
 use super::{Sources, choose_source, time_left};
@@ -52,6 +52,8 @@ impl Fetched {
 pub struct CatchUp {
     source: Option<ReplicaId>,
     last_source: ReplicaId,
+    /// The sources that have said that they lack the next entry.
+    lacking: ReplicaSet,
     pipeline: Pipeline,
     /// When the source was last in this node's epoch.
     source_seen: Moment,
@@ -63,7 +65,8 @@ pub struct CatchUp {
     level_at: Option<Moment>,
     /// When one first did.
     first_level_at: Moment,
-    has_caught_up: bool,
+    /// Where that range ended.
+    caught_up_to: Option<Slot>,
     /// The latest such moment whose range has nearly all been applied.
     applied_level_at: Option<Moment>,
     /// When the lag was last reviewed, what it was then, and how much had been fetched.
@@ -79,6 +82,7 @@ impl CatchUp {
         Self {
             source,
             last_source: cx.me(),
+            lacking: ReplicaSet::EMPTY,
             pipeline: Pipeline::default(),
             source_seen: cx.awake,
             next_call: cx.awake,
@@ -86,7 +90,7 @@ impl CatchUp {
             fetched_bytes: 0,
             level_at: None,
             first_level_at: cx.awake,
-            has_caught_up: false,
+            caught_up_to: None,
             applied_level_at: None,
             review: (cx.awake, u64::MAX, 0),
             time_left: None,
@@ -97,6 +101,10 @@ impl CatchUp {
 
     pub fn source(&self) -> Option<ReplicaId> {
         self.source
+    }
+
+    pub fn lacking(&self) -> ReplicaSet {
+        self.lacking
     }
 
     pub fn throttle(&self) -> u8 {
@@ -111,8 +119,13 @@ impl CatchUp {
         self.applied_level_at.is_some_and(|at| cx.since(at) < cx.timing.settle)
     }
 
-    fn has_little_to_apply(cx: &Context, log: &ShardLog) -> bool {
-        log.next_to_settle().is_none() || log.tail_bytes() <= LITTLE_BYTES.min(cx.log_range_bytes() / 2)
+    /// What it has fetched to catch up is never little, as only the replay of that shows whether it is fit to be a member (Rule 4).
+    fn has_little_to_apply(&self, cx: &Context, log: &ShardLog) -> bool {
+        let Some(next) = log.next_to_settle() else { return true };
+        let has_replayed = self.caught_up_to.is_some_and(|it| it < next.point.slot)
+            || cx.is_witness()
+            || Bug::ReadyBeforeReplay.is_planted();
+        has_replayed && log.tail_bytes() <= LITTLE_BYTES.min(cx.log_range_bytes() / 2)
     }
 
     /// What was fetched or asked for in the last epoch may lie past its cut, unless it was committed by then.
@@ -144,7 +157,7 @@ impl CatchUp {
             self.append_fetched(cx, log, configuration);
         }
         self.level_at = self.level_at.filter(|_| self.source.is_none_or(|it| !partial.contains(it)));
-        if self.fetched.entries.is_empty() && Self::has_little_to_apply(cx, log) {
+        if self.fetched.entries.is_empty() && self.has_little_to_apply(cx, log) {
             self.applied_level_at = self.level_at;
         } else if Bug::BusyJoinerNotReady.is_planted() {
             self.applied_level_at = None;
@@ -239,6 +252,7 @@ impl CatchUp {
             }
             _ if is_stale => Ok(()),
             Some(TransferReply::Gone) => {
+                self.lacking = self.lacking.with(source);
                 self.leave_source(cx);
                 Err(CatchUpFailure::TooFarBehind(source))
             }
@@ -277,7 +291,8 @@ impl CatchUp {
             if self.level_at.replace(arrived).is_none() {
                 self.first_level_at = arrived;
             }
-            if !std::mem::replace(&mut self.has_caught_up, true) {
+            if self.caught_up_to.is_none() {
+                self.caught_up_to = Some(end.slot);
                 cx.tell(Event::CaughtUp { from: cx.name(source), slot: end.slot });
             }
             // One that is not admitted soon has to wait out a back-off, and its calls only burden the source.
@@ -285,7 +300,7 @@ impl CatchUp {
                 !cx.is_witness() && !cx.follows_parent() && arrived - self.first_level_at > cx.timing.hung;
             self.next_call = arrived + if is_kept_waiting { cx.timing.slot * 5 } else { cx.timing.slot / 2 };
         }
-        self.fetched = fetched;
+        (self.fetched, self.lacking) = (fetched, self.lacking.filter(|_| end == log.end()));
         Ok(())
     }
 

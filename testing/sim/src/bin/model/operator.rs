@@ -111,6 +111,7 @@ impl Protocol {
             standing: word.map_or(Standing::Open, |word| word.standing),
             stuck: word.and_then(|_| self.why_stuck(world, me, hears)),
             is_behind_witness: false,
+            asked_in_vain: ReplicaSet::EMPTY,
             host: None,
             log_from: None,
         }
@@ -176,6 +177,7 @@ fn testimony_of(Statement { configuration, is_empty, has_read_arbiter }: Stateme
         standing,
         stuck: None,
         is_behind_witness: false,
+        asked_in_vain: ReplicaSet::EMPTY,
         host: None,
         log_from: None,
     }

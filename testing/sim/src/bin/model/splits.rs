@@ -188,6 +188,7 @@ impl Node {
             standing: self.standing(),
             stuck: Some(Stuck::NoGoodDisk { shard: self.known.shard }),
             is_behind_witness: false,
+            asked_in_vain: ReplicaSet::EMPTY,
             host: None,
             log_from: None,
         }
