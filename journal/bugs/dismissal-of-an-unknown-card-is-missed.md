@@ -15,10 +15,11 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | An accepted loss took the one of two hashes that the edges read. | They read both, and `clear` and `resolve` mend a lost mark. | `loss_takes_half_of_a_cards_dismissal.py` |
 | Before finalizing, `resolve` took a dismissal that no shard would heed. | It asks for finalizing, as for other such choices. | `unfinalized_resolve_dismisses_a_row_that_a_repeat_posts.py` |
 | A sender that named the account posted the event just after the link. | The card's shard lists its dismissals. `card link`, `card import` and an edge give them to the account before they answer. | `account_takes_a_row_that_was_dismissed_with_its_card.py` |
+| The same after a link from Python or Rust. | `link_card` itself does so before it answers. | `card_linked_from_python_leaves_its_dismissal_behind.py` |
 | While the card stayed unknown, a repeat got `14`, and after `archive expire` it was listed again. | The card's shard answers the edge's exception with `resolved`. | None. `test_a_dismissed_advice_is_resolved_while_its_card_stays_unknown` shows it. |
 
-**What remains.** `link_card` in Python or Rust is one request to the card's shard. After it, a sender that names the account can still post the event until the next `clear` or `resolve`. So can one that names the card's new ID after a change of key.
-If the exception has expired from the archive, that lasts until `clear` meets the row. A program in Rust can call `finish_link`. `found/card_linked_from_python_leaves_its_dismissal_behind.py` shows the first case, and is expected to fail.
+**What remains.** A program that sends the bare request, such as a client of release 0.3, tells the account nothing. Nor does one that gives `link_card` only the new ID after a change of key. A sender that names the account can then post the event until the next `clear` or `resolve`,
+as it can before the link. After an expiry or a change of key, that lasts until `clear` meets the row. `found/bare_link_leaves_its_dismissal_behind.py` shows it, and is expected to fail.
 
 | Option for that | Why not |
 | --- | --- |
@@ -27,6 +28,6 @@ If the exception has expired from the archive, that lasts until `clear` meets th
 | Have the link carry the dismissals | A link is one request to the card's shard, which any issuer's client may send, and no request spans two shards. |
 | Decline a bare link of a card that has dismissals | A documented program could then not link that card at all. |
 
-**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros. A link by a command or an edge takes two more reads, and one for each older card key. If those get no answer, its outcome is `unknown`.
+**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros. A link takes one more read for each card key. If those get no answer, its outcome is `unknown`.
 
 **Tests.** `test_a_dismissal_follows_its_card_to_its_account`, `test_a_cards_account_takes_its_dismissals_without_the_archive`, and the scripts.

@@ -1,6 +1,6 @@
 # An advice that had been posted was dismissed, and its repeats lost their answer
 
-Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of clearing. In release 0.3 `resolve` does the same, but the repeats keep their answer.
 
@@ -10,9 +10,10 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Fix.** An edge that finds such a dismissal sends the event for a retry only, so one that has been applied keeps its answer.
 
-**What remains.** `resolve` still exits with 0 there, and no money moves. `card link` gives the exception its account, as it reads the archive's exceptions. An edge could leave a forwarding link for every card that it links, but a leaked old key would then find the new cards' numbers,
-which a change of key is there to prevent. Finding the event on some account would prove nothing, since that is also how a mistyped number is corrected. Neither was built.
+That left `resolve` exiting with 0. An edge could leave a forwarding link for every card that it links, but a leaked old key would then find the new cards' numbers. We had also rejected looking for the event on every account, since that is how a mistyped number is corrected too.
+But it need prove nothing, as a person can decide. If the key has changed since the exception, `resolve --dismiss` now searches the archive for the event. If it finds it, it names the account, lists the exception as `id_conflict` and exits with 1. A second dismissal stands.
+This works whoever has made the link.
 
-**Tests.** `test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_under_its_cards_old_id` and `found/resolve_dismisses_an_advice_that_was_posted.py`. `found/dismissal_under_an_old_card_id_overlooks_the_posting.py` is expected to fail.
+**Tests.** `test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_under_its_cards_old_id`, `found/resolve_dismisses_an_advice_that_was_posted.py` and `found/dismissal_under_an_old_card_id_overlooks_the_posting.py`.
 
-**Cost.** The repeat of an event that was dismissed with its card takes one more request, which may count in `id_memory_refusals_total`.
+**Cost.** The repeat of an event that was dismissed with its card takes one more request, which may count in `id_memory_refusals_total`. Dismissing an unknown card's exception takes 15 look-ups in the archive, and if it is from before a change of key, a reading of all changes since.

@@ -209,6 +209,68 @@ def unknown_cards_exception(ada, number):
     return row, line, listed["key"]
 
 
+def expect_dismissed_on_its_card(ada, row, line):
+    """A sender that names the account may have the original of a dismissed copy, so it is left to a person."""
+    assert send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"]) == "id_conflict"
+    [listed] = ada.listed()
+    assert (ada.resolve(f"{listed['key']} --dismiss").returncode, clear(ada.cluster, line)[0], ada.books()) == (0, 0, (0, 0))
+
+
+@pytest.mark.parametrize("is_linked_first", [False, True])
+def test_the_dismissal_of_a_copy_on_another_card_leaves_its_original_to_a_person(alone, is_linked_first):
+    cluster, numbers = alone.cluster, [new_card_number(), new_card_number()]
+    row, line, key = unknown_cards_exception(alone, numbers[0])
+    other_line = f"{write(cluster.folder / 'other.csv', [row | {'card': numbers[1]}])} --card-key key"
+    assert clear(cluster, other_line)[0] == 1
+    [copy] = {it["key"] for it in json.loads(cluster.run("exceptions --json").stdout)["exceptions"]} - {key}
+    if not is_linked_first:
+        cluster.run(f"resolve {copy} --dismiss")
+    for number in numbers:
+        cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    cluster.run(f"resolve {copy} --dismiss")
+    assert (clear(cluster, other_line)[0], clear(cluster, line)[0]) == (0, 1)
+    [listed] = alone.listed()
+    cluster.run(f"resolve {listed['key']} --new")
+    assert (clear(cluster, other_line)[0], clear(cluster, line)[0], alone.listed(), alone.books()) == (0, 0, [], (700, 0))
+
+
+def test_a_copy_that_names_the_account_is_not_dismissed_while_its_original_waits_for_its_card(alone):
+    ada = Holder(alone.cluster, currency=None)
+    row, _, key = unknown_cards_exception(ada, new_card_number())
+    assert send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"]) == "no_currency"
+    [copy] = ada.listed()
+    assert [ada.resolve(f"{it} --dismiss").returncode for it in (copy["key"], key, copy["key"])] == [1, 0, 0]
+
+
+def test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open(alone):
+    cluster = alone.cluster
+    _, line, _ = unknown_cards_exception(alone, new_card_number())
+    cluster.run("card change-key --card-key key")
+    assert clear(cluster, line)[0] == 1
+    codes = []
+    for listed in json.loads(cluster.run("exceptions --json").stdout)["exceptions"]:
+        cluster.run(f"resolve {listed['key']} --dismiss")
+        codes.append(cluster.run(f"clear {line}", check=False).returncode)
+    assert codes == [1, 0]
+
+
+def test_a_row_whose_type_is_corrected_after_a_person_posted_it_is_listed_and_then_meets_its_advice(ada):
+    row = ada.row(life_cycle(), 700)
+    assert (ada.send("0220", row["life_cycle"], "P01", 700), ada.clear(row | {"type": "refund"})) == ("00", ["id_conflict"])
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (0, (0, 0))
+    assert ada.clear(row) == ["id_conflict"]
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (0, (0, 0))
+
+
+def test_a_row_that_is_in_doubt_only_for_a_resolved_one_is_not_posted_beside_its_advice(ada):
+    purchase = life_cycle()
+    assert ada.send("0220", purchase, "P01", 700) == "00"
+    assert ada.clear({"hold": purchase, "amount": 50, "type": "partial"}) == ["id_conflict"]
+    assert ada.resolve(f"{ada.keys[0]} --new").returncode == 0
+    assert ada.clear(ada.row(purchase, 700)) == ["id_conflict"]
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books(), ada.listed()) == (0, (750, 0), [])
+
+
 @pytest.mark.parametrize("meanwhile", ["expiry", "change of key"])
 def test_a_dismissal_follows_its_card_to_its_account(alone, meanwhile):
     cluster, number = alone.cluster, new_card_number()
@@ -219,16 +281,15 @@ def test_a_dismissal_follows_its_card_to_its_account(alone, meanwhile):
     cluster.run(f"card link --account {alone.account} --card-key key", input=number)
     if meanwhile == "expiry":
         assert clear(cluster, line)[0] == 0
-    assert (send_row(alone.curl, alone.account, row["life_cycle"], 700, digest=row["reference"]), alone.books()) == ("resolved", (0, 0))
+    expect_dismissed_on_its_card(alone, row, line)
 
 
 def link_from_python(ada, number, key):
-    """Such a link is a single request, so it takes no dismissal to the account."""
     with connect(ada.cluster) as client:
-        assert client.link_card(CardKey(ada.cluster.folder / key).card_id(number), new_id(), int(ada.account))
+        assert client.link_card(client.find_card(CardKey(ada.cluster.folder / key), number).card_id, new_id(), int(ada.account))
 
 
-@pytest.mark.parametrize("linker", ["card link", "card import", "an edge", "Python"])
+@pytest.mark.parametrize("linker", ["card link", "card import", "an edge", "Python", "Python with a new key"])
 def test_a_cards_account_takes_its_dismissals_without_the_archive(alone, linker):
     cluster, number = alone.cluster, new_card_number()
     row, line, key = unknown_cards_exception(alone, number)
@@ -240,9 +301,10 @@ def test_a_cards_account_takes_its_dismissals_without_the_archive(alone, linker)
     elif linker == "an edge":
         assert post(Curl(cluster.start_edge("--card-key key").http), "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
     else:
+        if linker != "Python":
+            cluster.run("card change-key --card-key key")
         link_from_python(alone, number, "key")
-        assert clear(cluster, line)[0] == 0
-    assert (send_row(alone.curl, alone.account, row["life_cycle"], 700, digest=row["reference"]), alone.books()) == ("resolved", (0, 0))
+    expect_dismissed_on_its_card(alone, row, line)
 
 
 def test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry(alone):
@@ -351,7 +413,8 @@ def test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_und
     cluster.run("card change-key --card-key key")
     assert post(Curl(edge.http), "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
     assert line.ask(advice | {"t": "0221"})["39"] == "00"
-    alone.resolve(f"{listed['key']} --dismiss")
+    told, again = (alone.resolve(f"{listed['key']} --dismiss") for _ in range(2))
+    assert (told.returncode, f"account {alone.account}" in told.stderr, again.returncode) == (1, True, 0)
     assert (line.ask(advice | {"t": "0221"})["39"], alone.books()) == ("00", (1_000, 0))
 
 

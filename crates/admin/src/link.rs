@@ -136,7 +136,9 @@ impl<O: Observer> Linker<'_, O> {
         let answers = self.sender.settle(
             &sound,
             |_| 0,
-            |client, id, &(link, card)| client.link_card(card, id, link.account),
+            |client, id, &(link, card)| {
+                client.send(types::CardRequest::Link(link.account).request(card, id, &mut [0; _]))
+            },
         )?;
         let (mut existing, mut linked) = (Vec::new(), Vec::new());
         for (&(link, card), answer) in sound.iter().zip(answers) {

@@ -150,6 +150,12 @@ impl CardKey {
         Ok(!Self(Vec::new()).read_fingerprints(client).await?.0.is_empty())
     }
 
+    /// The cards that the changes of key link, in their order.
+    #[doc(hidden)]
+    pub fn cards_of_changes() -> impl Iterator<Item = CardId> {
+        (1..MOST_KEYS).map(fingerprint_card)
+    }
+
     /// Compares the file with the ledger.
     pub async fn fit(&self, client: &Client) -> Result<KeyFit, Outcome> {
         Ok(self.fit_with(&self.read_fingerprints(client).await?.0))

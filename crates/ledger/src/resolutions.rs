@@ -25,17 +25,20 @@ pub struct Resolved {
     pub currency: Option<Currency>,
     /// See [`Resolving::note`](types::Resolving::note).
     pub note: u64,
+    /// See [`Resolving::card`](types::Resolving::card). Only a dismissal has one.
+    pub card: u64,
     pub choice: Choice,
 }
 
 impl Resolved {
-    /// Appends `account u64 | purchase u128 | event | currency u16, or 0 | note u64 | choice`.
+    /// Appends `account u64 | purchase u128 | event | currency u16, or 0 | note u64 | card u64 | choice`.
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend(self.account.0.to_le_bytes());
         out.extend(self.purchase.0.to_le_bytes());
         self.event.encode(out);
         out.extend(self.currency.map_or(0, Currency::code).to_le_bytes());
         out.extend(self.note.to_le_bytes());
+        out.extend(self.card.to_le_bytes());
         self.choice.encode(out);
     }
 
@@ -46,6 +49,7 @@ impl Resolved {
             event: Event::decode(reader)?,
             currency: Currency::new(reader.u16()?),
             note: reader.u64()?,
+            card: reader.u64()?,
             choice: Choice::decode(reader)?,
         })
     }

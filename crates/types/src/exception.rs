@@ -61,6 +61,11 @@ impl Exception {
         if self.note.is_empty() { 0 } else { xxh3_64(self.note.as_bytes()) | 1 }
     }
 
+    /// Stands for its card. It is 0 if there is none.
+    pub fn card_digest(&self) -> u64 {
+        self.card.map_or(0, |card| card.check() | 1)
+    }
+
     /// What all its copies have in common, whatever their reasons.
     pub fn key(&self, account: AccountId, purchase: RequestId, currency: Option<Currency>) -> ExceptionKey {
         let mut bytes = Vec::from(account.0.to_le_bytes());

@@ -23,7 +23,7 @@ pub enum ResolvingMode {
     List,
 }
 
-/// `mode u8 | knows of a conflict u8 | resolution | purchase u128 | event | note's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
+/// `mode u8 | knows of a conflict u8 | resolution | purchase u128 | event | note's digest u64 | card's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
 ///
 /// The exception's currency and reference are among the request's annotations. The command can be repeated under any ID.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -40,6 +40,8 @@ pub struct Resolving {
     pub event: Event,
     /// The exception's [note](Exception::note_digest). One that has a note was never sent as an event.
     pub note: u64,
+    /// The exception's [unknown card](Exception::card_digest). A dismissal is about the event on that card alone.
+    pub card: u64,
     /// What an archive has of `purchase`.
     pub own_record: Option<Late>,
     /// What it has under the ID that the choice names.
@@ -54,7 +56,7 @@ impl Resolving {
         purchase: RequestId,
         exception: &Exception,
     ) -> Self {
-        let (event, note) = (exception.event, exception.note_digest());
+        let (event, note, card) = (exception.event, exception.note_digest(), exception.card_digest());
         let knows_conflict = exception.reason == Outcome::ID_CONFLICT;
         Self {
             mode,
@@ -63,6 +65,7 @@ impl Resolving {
             purchase,
             event,
             note,
+            card,
             own_record: None,
             remedys_record: None,
         }
@@ -101,6 +104,7 @@ impl Resolving {
         out.extend(self.purchase.0.to_le_bytes());
         self.event.encode(out);
         out.extend(self.note.to_le_bytes());
+        out.extend(self.card.to_le_bytes());
         for record in [&self.own_record, &self.remedys_record] {
             out.push(record.is_some().into());
             record.iter().for_each(|late| late.encode(out));
@@ -127,6 +131,7 @@ impl Resolving {
             purchase: RequestId(reader.u128()?),
             event: Event::decode(reader)?,
             note: reader.u64()?,
+            card: reader.u64()?,
             own_record: record(reader)?,
             remedys_record: record(reader)?,
         })

@@ -1,6 +1,6 @@
 """A row that was dismissed while its card was unknown is posted by its account, just after Python has linked the card (CLEAR-9).
 
-Expected: `resolved`.
+Expected: nothing moves, and it is listed as `id_conflict`.
 Came: `ok`, and 700 are debited.
 --control: the file is run again first, which gives the dismissal to the account's shard.
 """

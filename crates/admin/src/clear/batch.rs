@@ -31,6 +31,9 @@ pub struct Poster<'a> {
     archived: BTreeMap<ExceptionKey, Standing>,
     /// The rows that were left out because a person has chosen to post them elsewhere.
     left_out: Mutex<Vec<Sent>>,
+    /// The archive's exceptions, and those of them that are of a resolved row which has several.
+    listed: HashSet<ExceptionKey>,
+    listed_twice: Mutex<Vec<ExceptionKey>>,
 }
 
 /// A sound row on its way.
@@ -57,13 +60,17 @@ impl<'a> Poster<'a> {
             unknown_cards,
             archived: exceptions::resolutions(archive)?,
             left_out: Mutex::default(),
+            listed: exceptions::listed_keys(archive)?,
+            listed_twice: Mutex::default(),
         })
     }
 
     /// Ends a run. It fails if a row was left out as resolved, and what was chosen for it has not been done.
     pub fn finish(mut self) -> anyhow::Result<()> {
         let rows = self.left_out.into_inner().expect("a batch's panic has ended the run");
-        exceptions::confirm_resolved(&mut self.sender, self.archive, rows)
+        exceptions::confirm_resolved(&mut self.sender, self.archive, rows)?;
+        let keys = self.listed_twice.into_inner().expect("a batch's panic has ended the run");
+        exceptions::confirm_closed(&mut self.sender, self.archive, &keys)
     }
 
     /// Gives each entry its verdict. A dry run changes nothing.
@@ -88,6 +95,9 @@ impl<'a> Poster<'a> {
         if let Some(key) = self.card_key {
             self.unknown_cards.forward(sender, key, jobs.iter().map(|job| job.row().holder))?;
         }
+        jobs.iter()
+            .filter(|job| job.entry.verdict == Verdict::Resolved)
+            .for_each(|job| self.note_listings(job));
         let unrecorded = jobs.iter_mut().filter_map(|job| match job.entry.verdict {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
                 let sent = job.as_exception(Outcome(reason), job.unknown_card);
@@ -141,15 +151,9 @@ impl<'a> Poster<'a> {
     ) -> anyhow::Result<()> {
         let (mut forms, mut keys) = (Vec::new(), Vec::new());
         for (index, job) in jobs.iter().enumerate() {
-            let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
-            for card in cards.map(Some).chain([None]) {
-                let former = job.row().as_sent().former_events().filter(|&it| it != job.row().event);
-                for event in former.chain([job.row().event]) {
-                    let mut sent = job.as_exception(Outcome::UNKNOWN, card);
-                    sent.exception.event = event;
-                    keys.push(sent.key());
-                    forms.push((index, sent));
-                }
+            for sent in self.forms_of(job) {
+                keys.push(sent.key());
+                forms.push((index, sent));
             }
         }
         let digests = exceptions::digests_by_key(sender, &keys)?;
@@ -169,6 +173,27 @@ impl<'a> Poster<'a> {
         }
         // The archive no longer has these, so only their rows can give them to their accounts.
         exceptions::keep_dismissals(sender, &unbound).map(drop)
+    }
+
+    /// Each exception that the row can have been: under any card key, on its account, and before or after finalizing.
+    fn forms_of(&self, job: &Job) -> impl Iterator<Item = Sent> {
+        let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
+        cards.map(Some).chain([None]).flat_map(move |card| {
+            let former = job.row().as_sent().former_events().filter(|&it| it != job.row().event);
+            former.chain([job.row().event]).map(move |event| {
+                let mut sent = job.as_exception(Outcome::UNKNOWN, card);
+                sent.exception.event = event;
+                sent
+            })
+        })
+    }
+
+    fn note_listings(&self, job: &Job) {
+        let keys =
+            Vec::from_iter(self.forms_of(job).map(|it| it.key()).filter(|it| self.listed.contains(it)));
+        if keys.len() > 1 {
+            self.listed_twice.lock().expect("a batch's panic has ended the run").extend(keys);
+        }
     }
 
     fn send(&self, jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {

@@ -41,27 +41,42 @@ pub(super) fn keep_by_key(sender: &mut Sender, resolutions: &[Resolution]) -> an
 pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::Result<Option<AccountId>> {
     let card = sent.exception.card.context("an exception has neither an account nor a card")?;
     ensure!(
-        is_lasting(sent.exception.reason) || mark_card(sender, card, sent)?,
+        mark_card(sender, card, sent)?,
         "nothing was done, since its card's shard has no memory left for the choice; raise `account_memory`"
     );
+    dismiss_under_keys(sender, card, sent)?;
+    Ok(accounts_of(sender, &[card])?[0])
+}
+
+/// Gives the card a dismissal that its account has taken, since that alone would make an exception of each repeat by the card.
+pub(super) fn dismiss_linked_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<()> {
+    mark_card(sender, card, sent)?;
+    dismiss_under_keys(sender, card, sent)
+}
+
+fn dismiss_under_keys(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<()> {
     let keys = [AccountId(0), card.key()].map(|account| Sent { account, ..sent.clone() }.key());
     let keys = BTreeSet::from_iter(keys.into_iter().chain([sent.key()]));
     keep_by_key(
         sender,
         &Vec::from_iter(keys.into_iter().map(|key| Resolution { key, choice: Choice::Dismiss })),
-    )?;
-    Ok(accounts_of(sender, &[card])?[0])
+    )
 }
 
 /// Has the card's own shard tell the edges that it [has dismissals](CardId::ask_for_dismissals). Returns whether there was room.
 fn mark_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<bool> {
     // It has no key, since the feed must not call the exception bound.
-    keep_dismissals(sender, &[(card.key(), ExceptionKey(0), sent.clone())])
+    Ok(!needs_a_mark(sent) || keep_dismissals(sender, &[(card.key(), ExceptionKey(0), sent.clone())])?)
+}
+
+/// Whether the card's account might apply the event. A conflict may have been with another account's.
+fn needs_a_mark(sent: &Sent) -> bool {
+    !is_lasting(sent.exception.reason) || sent.exception.reason == Outcome::ID_CONFLICT
 }
 
 /// Has each card's shard keep those of these dismissals that it lacks, since release 0.3 made them or a loss has taken them.
 fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
-    let cases = cases.iter().filter(|it| !is_lasting(it.sent.exception.reason));
+    let cases = cases.iter().filter(|it| needs_a_mark(&it.sent));
     let cards = Vec::from_iter(cases.filter_map(|it| Some((it.sent.exception.card?, &it.sent))));
     let mut kept = HashSet::new();
     for card in marked_among(sender, cards.iter().map(|it| it.0))? {

@@ -204,6 +204,13 @@ impl Cases {
             })
     }
 
+    /// An open exception of the same event on an unknown card, which the dismissal of this one on its account would drop too.
+    pub(super) fn twin_on_a_card(&self, case: &Case) -> Option<&Case> {
+        let event = |it: &Case| (it.sent.purchase, it.sent.exception.event, it.sent.exception.note_digest());
+        let mut on_cards = self.0.values().filter(|it| it.is_open && it.sent.exception.card.is_some());
+        on_cards.find(|it| event(it) == event(case) && it.account.is_none())
+    }
+
     /// Whether the exception is closed, and so is whatever its resolution has become.
     pub(super) fn is_finished(&self, key: ExceptionKey) -> bool {
         let chain = std::iter::successors(self.0.get(&key), |case| self.0.get(&case.successor?));

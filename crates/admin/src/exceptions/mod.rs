@@ -25,7 +25,7 @@ pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;
 pub(crate) use catch_up::catch_up;
 pub(crate) use command::is_finalized;
-pub(crate) use confirm::confirm_resolved;
+pub(crate) use confirm::{confirm_closed, confirm_resolved, listed_keys};
 pub use earlier::EarlierTally;
 pub use expiry::prepare_expiry;
 pub use reasons::explain;

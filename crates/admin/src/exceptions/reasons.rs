@@ -7,7 +7,7 @@ use types::{Currency, Outcome};
 pub fn explain(reason: Outcome) -> &'static str {
     match reason {
         Outcome::ID_CONFLICT => {
-            "its ID and step have been used with another amount, type or reference, or without a step it may be an earlier row of its hold"
+            "its ID and step have been used with another amount, type or reference, it was dismissed on another card, or without a step it may be an earlier row of its hold"
         }
         Outcome::NO_CURRENCY => "its account has no currency; set one, and send it again",
         Outcome::OTHER_CURRENCY => "its account has another currency; correct it, and send it again",

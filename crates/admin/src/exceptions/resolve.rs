@@ -2,17 +2,21 @@
 
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::{Archive, View};
+use cards::{Admission, Record};
 use types::{
     AccountId, Choice, EventClass, Exception, ExceptionKey, Facts, Outcome, RequestId, Resolution,
     ResolvingMode, Step,
 };
 
-use super::by_key::{bind_choices_by_key, digests_by_key, dismiss_unknown_card, hand_over_dismissals};
+use super::by_key::{
+    bind_choices_by_key, digests_by_key, dismiss_linked_card, dismiss_unknown_card, hand_over_dismissals,
+};
 use super::cases::records;
 use super::catch_up::catch_up;
 use super::command::{Ending, is_finalized, send_choices};
 use super::reasons::{is_lasting, is_mendable};
 use super::unfinalized::{FINALIZE, MAY_BE_REPEATED};
+use super::unknown_cards::applied_after_change_of_key;
 use super::{Case, Cases, explain, obstacle, record, resolutions};
 use crate::bulk::{Sender, patiently};
 
@@ -110,7 +114,9 @@ impl<'a> Resolver<'a> {
     /// Refuses what no person can mean, and returns the choice to be made. The ledger checks the rest.
     fn vet(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Choice> {
         let Exception { event, reason, ref note, .. } = case.sent.exception;
-        let Some((purchase, remedy)) = choice.remedy(event) else { return Ok(choice) };
+        let Some((purchase, remedy)) = choice.remedy(event) else {
+            return self.vet_dismissal(case).map(|()| choice);
+        };
         ensure!(
             event.class != EventClass::Request,
             "its sender was told that it failed, so it can only be dismissed"
@@ -143,7 +149,10 @@ impl<'a> Resolver<'a> {
         }
         ensure!(choice != case.own_choice() || !case.is_earlier_row(), refusal(choice, reason));
         // Under its own ID it meets the other messages of its purchase, which would otherwise be posted beside it.
-        if note.is_empty() && choice != case.own_choice() && self.belongs_to_its_own_step(case, account)? {
+        if note.is_empty()
+            && choice != case.own_choice()
+            && self.belongs_to_its_own_step(case, account, is_new)?
+        {
             ensure!(
                 is_new,
                 "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
@@ -158,21 +167,61 @@ impl<'a> Resolver<'a> {
         Ok(choice)
     }
 
-    /// Whether its cause may pass, so that another message about its payment could then be applied.
-    fn belongs_to_its_own_step(&self, case: &Case, account: AccountId) -> anyhow::Result<bool> {
+    /// Refuses a dismissal that would drop another exception, or hide that money has moved.
+    fn vet_dismissal(&mut self, case: &Case) -> anyhow::Result<()> {
+        if is_lasting(case.sent.exception.reason) || !self.is_finalized {
+            return Ok(());
+        }
+        if case.sent.exception.card.is_none()
+            && let Some(twin) = self.cases.twin_on_a_card(case)
+        {
+            bail!(
+                "nothing was done, since exception {} is the same event on an unknown card, and could no longer be posted to this account; \
+                 dismiss that one first, or link its card, which makes the two one exception",
+                twin.key
+            );
+        }
+        if case.account.is_none()
+            && case.conflict_slot.is_none()
+            && let Some(account) = applied_after_change_of_key(self.archive, case)?
+        {
+            record(&mut self.sender, &[case.sent.clone().with_reason(Outcome::ID_CONFLICT)])?;
+            bail!(
+                "nothing was done, since just this event has been applied to account {}, which its card may lead to under a newer \
+                 card key; it is now listed as `id_conflict`, and --dismiss takes it off the list but undoes nothing",
+                account.0
+            );
+        }
+        Ok(())
+    }
+
+    /// Whether its own step can take it, now or once its cause has passed, and so may have another message about its payment.
+    fn belongs_to_its_own_step(&self, case: &Case, account: AccountId, is_new: bool) -> anyhow::Result<bool> {
         let (Exception { event, reason, .. }, purchase) = (&case.sent.exception, case.sent.purchase);
         match *reason {
             // An ID that is further ahead than a hold lasts comes from no clock.
             Outcome::INVALID => Ok(event.check().is_ok()
                 && purchase.millis() < case.last_seen.millis() + cards::HOLD_LIFETIME_MILLIS),
-            Outcome::MAY_BE_CAPTURED | Outcome::TOO_OLD => {
+            // The network may have given one ID to two purchases.
+            Outcome::ID_CONFLICT if !is_new || !self.is_finalized => Ok(false),
+            Outcome::MAY_BE_CAPTURED | Outcome::TOO_OLD | Outcome::ID_CONFLICT => {
                 let reach = |view: &View| Ok((view.coverage()?, view.unconfirmed_through()));
                 let (coverage, unconfirmed) = patiently(|| self.archive.read(reach))?;
                 Ok(records(self.archive, [(account, purchase)])?.into_values().any(|record| {
                     let is_whole = !coverage.begins_too_late_for(purchase)
                         && record.iter().all(|it| it.position.slot > unconfirmed);
+                    let record = Record::new(Facts::of(purchase, &record));
                     // A plain hold has no messages, and a gap in the archive never passes.
-                    Facts::of(purchase, &record).plain.is_none() && (is_whole || *reason != Outcome::TOO_OLD)
+                    record.facts().plain.is_none()
+                        && match *reason {
+                            Outcome::TOO_OLD => is_whole,
+                            Outcome::ID_CONFLICT => {
+                                let may_have_messages =
+                                    record.standing(event.step) != 0 || (is_whole && !event.has_a_name());
+                                may_have_messages && record.admit(event, false) == Admission::New
+                            }
+                            _ => true,
+                        }
                 }))
             }
             reason => Ok(is_mendable(reason)),
@@ -213,6 +262,12 @@ impl<'a> Resolver<'a> {
             {
                 record(&mut self.sender, &[case.sent.clone().with_reason(reason)])?;
                 Ok(Err(reason))
+            }
+            Ok(Choice::Dismiss) => {
+                if let Some((card, _)) = card {
+                    dismiss_linked_card(&mut self.sender, card, &case.sent)?;
+                }
+                Ok(ending)
             }
             ending => Ok(ending),
         }

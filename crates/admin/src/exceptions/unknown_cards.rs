@@ -4,21 +4,25 @@
 //! another ID, and only the card's number leads from one to the other. So a command that has the number leaves a *forwarding link*.
 //!
 //! That link is under an ID of its own. Under the old ID itself, an edge with an outdated key would find the card without its block.
+//!
+//! An edge or a program that links a card has no list of exceptions, and leaves none. Only the event itself then leads to the account.
 
 use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::ensure;
-use archive::{Archive, Place, View};
+use archive::{Archive, Place, Query, View};
 use client::CardKey;
-use types::{AccountId, CardId, Outcome};
+use types::{AccountId, CardId, Fact, Outcome, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Sent, await_archive, bind_choices_by_key};
+use super::{Case, Sent, await_archive, bind_choices_by_key};
 use crate::bulk::{Sender, patiently};
 use crate::link::find_cards;
 
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(5);
+/// How long after a change of key a sender that had compared its file before may still record an older ID.
+const MOST_LAG: Duration = Duration::from_secs(3_600);
 
 /// The cards of the archive's exceptions.
 #[derive(Debug, Default)]
@@ -89,6 +93,39 @@ pub(super) fn accounts_of(sender: &mut Sender, cards: &[CardId]) -> anyhow::Resu
     let ids = Vec::from_iter(cards.iter().flat_map(|&card| [card, forwarding_id(card)]));
     let reads = sender.settle(&ids, |_| 0, |client, _, &card| client.read_card(card))?;
     Ok(reads.chunks(2).map(|both| both.iter().find_map(|it| Some(it.decision.card()?.account))).collect())
+}
+
+/// An account that has had this very event, if the card key has changed since its card was unknown. It then reads all changes since.
+pub(super) fn applied_after_change_of_key(
+    archive: &Archive,
+    case: &Case,
+) -> anyhow::Result<Option<AccountId>> {
+    let since = UnixTime(case.first_seen.0.saturating_sub(MOST_LAG.as_nanos() as u64));
+    let sent = Fact::of(case.sent.exception.event);
+    let search = |view: &View| {
+        let mut found = None;
+        if has_key_changed(view, since)? {
+            view.for_each_change(case.first_seen..UnixTime(u64::MAX), |change| {
+                if change.id == case.sent.purchase && change.fact().is_some_and(|it| it.is_same_event(&sent))
+                {
+                    found = Some(change.account);
+                }
+            })?;
+        }
+        Ok(found)
+    };
+    Ok(patiently(|| archive.read(search))?)
+}
+
+fn has_key_changed(view: &View, since: UnixTime) -> Result<bool, archive::ArchiveError> {
+    let query = Query::new(Some(since), None, None, None).expect("it has no limit to be wrong");
+    for card in CardKey::cards_of_changes() {
+        let page = view.transactions(card.key(), &query, view.coverage()?)?;
+        if !page.changes.is_empty() || page.next.is_some() {
+            return Ok(true);
+        }
+    }
+    Ok(false)
 }
 
 fn forwarding_id(card: CardId) -> CardId {

@@ -1,17 +1,42 @@
 //! What a person has dismissed while its card was unknown. There was no account then, so the card's own shard keeps it.
 
-use types::{AccountId, Annotations, CardId, Currency, Outcome, RequestId, Resolving};
+use std::time::Instant;
 
-use super::Client;
+use types::{AccountId, Annotations, CardId, CardRequest, Currency, Outcome, RequestId, Resolving};
+
+use super::{Client, Pending};
 use crate::{Decision, Reply};
 
 impl Client {
+    /// [`Client::link_card`] after a change of the card key. `ids` are [all the IDs](crate::CardKey::card_ids) of the card's number.
+    pub fn link_card_known_as(
+        &self,
+        card: CardId,
+        ids: Vec<CardId>,
+        id: RequestId,
+        account: AccountId,
+    ) -> Pending {
+        let (began, client) = (Instant::now(), self.with_annotations(&Annotations::default()));
+        let link = self.send(CardRequest::Link(account).request(card, id, &mut [0; _]));
+        Pending::of(async move {
+            let reply = link.await;
+            let client = client.with_timeout(client.timeout.saturating_sub(began.elapsed()));
+            let is_linked = [Outcome::OK, Outcome::CARD_EXISTS].contains(&reply.outcome());
+            // A retry gets the link's first answer, and finishes it.
+            if is_linked && client.finish_link(card, ids).await.is_err() { Reply::Unknown } else { reply }
+        })
+    }
+
     /// Has the account of a `card` that has just been linked refuse what was dismissed while the card was unknown, under any of
     /// these `ids`. It needs an issuer's role, and can be repeated.
+    #[doc(hidden)]
     pub async fn finish_link(&self, card: CardId, ids: Vec<CardId>) -> Result<(), Outcome> {
-        let Some(link) = decided(self.read_card(card).await)?.card() else { return Ok(()) };
         for id in ids {
-            self.hand_over_dismissals(id, link.account, |_| true).await?;
+            if self.has_dismissals(id).await?
+                && let Some(link) = decided(self.read_card(card).await)?.card()
+            {
+                self.hand_over_dismissals(id, link.account, |_| true).await?;
+            }
         }
         Ok(())
     }
@@ -39,8 +64,8 @@ impl Client {
     /// Each of the card's dismissals, as its currency and the command that has an account keep it.
     #[doc(hidden)]
     pub async fn dismissals_of(&self, card: CardId) -> Result<Vec<(Option<Currency>, Resolving)>, Outcome> {
-        let (mark, mut found) = (self.send(card.ask_for_dismissals(&mut [0; _])), Vec::new());
-        if decided(mark.await)?.balance == 0 {
+        let mut found = Vec::new();
+        if !self.has_dismissals(card).await? {
             return Ok(found);
         }
         loop {
@@ -51,6 +76,11 @@ impl Client {
             };
             found.push(dismissal);
         }
+    }
+
+    async fn has_dismissals(&self, card: CardId) -> Result<bool, Outcome> {
+        let mark = self.send(card.ask_for_dismissals(&mut [0; _]));
+        Ok(decided(mark.await)?.balance != 0)
     }
 }
 

@@ -36,6 +36,13 @@ impl Pending {
         })
     }
 
+    /// The reply of a `task` that awaits only other such replies. Whichever thread delivers one takes the task's next step.
+    pub(super) fn of(task: impl Future<Output = Reply> + Send + 'static) -> Self {
+        let (pending, deliver) = Self::new();
+        Arc::new(Task(Mutex::new(Some(Box::pin(async { deliver(task.await) }))))).wake();
+        pending
+    }
+
     /// Whether the request has ended, so that [`Pending::wait`] would not block.
     pub fn is_ready(&self) -> bool {
         lock(&self.0).reply.is_some()
@@ -71,6 +78,15 @@ impl Future for Pending {
     }
 }
 
+struct Task(Mutex<Option<Pin<Box<dyn Future<Output = ()> + Send>>>>);
+
+impl Wake for Task {
+    fn wake(self: Arc<Self>) {
+        let (waker, mut task) = (Waker::from(Arc::clone(&self)), lock(&self.0));
+        task.take_if(|it| it.as_mut().poll(&mut Context::from_waker(&waker)).is_ready());
+    }
+}
+
 struct Unpark(Thread);
 
 impl Wake for Unpark {
@@ -79,6 +95,6 @@ impl Wake for Unpark {
     }
 }
 
-fn lock(handover: &Mutex<Handover>) -> MutexGuard<'_, Handover> {
-    handover.lock().unwrap_or_else(PoisonError::into_inner)
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().unwrap_or_else(PoisonError::into_inner)
 }

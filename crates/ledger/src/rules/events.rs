@@ -2,7 +2,7 @@
 
 use cards::{Admission, HOLD_LIFETIME_MILLIS, Record};
 use types::{
-    Applied, Choice, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step,
+    Applied, Choice, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RowName, RulesVersion, Step,
 };
 
 use super::{State, Valid};
@@ -28,11 +28,14 @@ impl State {
     pub(super) fn take_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
         let sent = Fact::sent_in(&valid.command.request).expect("it carries the event");
-        let is_resolved = |event| self.choice_for(&valid.command, (id, event, 0), valid.currency).is_some();
+        let is_resolved =
+            |event| self.choice_for(&valid.command, (id, event), (0, 0), valid.currency).is_some();
+        let may_be_dismissed = !valid.is_remedy
+            && sent.former_events().chain([event]).any(|it| self.is_dismissed_on_a_card(valid, it));
         if is_resolved(event) || sent.former_events().any(is_resolved) {
             return Err(Outcome::RESOLVED);
         } else if self.lacks_record(valid, id) == Ok(true) {
-            return self.take_earlier_event(valid, event);
+            return self.take_earlier_event(valid, event, may_be_dismissed);
         }
         let mut purchase = match self.purchase(valid, id) {
             Ok(purchase) => purchase,
@@ -45,7 +48,10 @@ impl State {
         };
         let record = purchase.record(valid.rules);
         let mut admission = record.admit_sent(&sent, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
-        if admission == Admission::New && !valid.is_remedy && self.doubts(valid, &record, &sent) {
+        if admission == Admission::New
+            && !valid.is_remedy
+            && (may_be_dismissed || self.doubts(valid, &record, &sent))
+        {
             admission = Admission::Refused(Outcome::ID_CONFLICT);
         } else if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
@@ -76,8 +82,12 @@ impl State {
                 Choice::Dismiss => is_alike && it.event.amount == sent.event.amount,
                 _ => is_alike || (it.event.step == sent.event.step && !has_no_step(sent)),
             };
-            // A purchase has one direction, so a refund that came under a sale's ID is no version of the row of any of its steps.
-            let is_anothers = !has_no_step(sent) && record.is_refund() == Some(!it.event.is_refund);
+            // A purchase has one direction, so a refund that came under a sale's ID is no version of the row of any of its steps,
+            // unless it has that row's reference.
+            let name = sent.event.row_name();
+            let has_its_reference = name != RowName::None && name == it.event.row_name();
+            let is_anothers =
+                !has_no_step(sent) && !has_its_reference && record.is_refund() == Some(!it.event.is_refund);
             counts && !is_anothers && it.event.class == EventClass::Row && it.event != sent.event
         };
         sent.event.class == EventClass::Row
@@ -125,7 +135,12 @@ impl State {
     }
 
     /// The reversal in full of such a purchase ends its hold, since that needs no record. Any other event is left to a person.
-    fn take_earlier_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
+    fn take_earlier_event(
+        &mut self,
+        valid: &Valid,
+        event: Event,
+        may_be_dismissed: bool,
+    ) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
         if let Some(first) = self.remembered_answer(valid, &event).or_else(|| self.marked(valid, &event)) {
             return Ok(first);
@@ -137,6 +152,8 @@ impl State {
             is_its_end && it.is_refund == event.is_refund && it.expires_millis > valid.now_millis
         }) {
             return Err(Outcome::BEFORE_UPGRADE);
+        } else if may_be_dismissed {
+            return Err(Outcome::ID_CONFLICT);
         }
         self.file_event(valid, self.find_account(&valid.command), event, |live| {
             live.close_hold(id);

@@ -6,6 +6,9 @@
 //!
 //! Only a person can say that a row in conflict is another payment, and only one who knows of the conflict. It may have arisen since the
 //! row was listed, as when a corrected file has posted another version of it. The choice is then declined.
+//!
+//! Whoever dismisses an event on an unknown card says nothing of the same event on another card, which may be the original of that copy.
+//! An event does not tell its account by which card it came. So the account neither applies it nor calls it resolved: it is a conflict.
 
 use cards::{Admission, Record};
 use types::{
@@ -29,20 +32,35 @@ enum Ending {
 }
 
 impl State {
-    /// The choice that stands for this event, or for the exception that has this `note` too.
+    /// The choice that stands for this event, or for the exception that has this `note` and `card` too.
     pub(super) fn choice_for(
         &self,
         command: &Command,
-        (purchase, event, note): (RequestId, Event, u64),
+        (purchase, event): (RequestId, Event),
+        (note, card): (u64, u64),
         currency: Option<Currency>,
     ) -> Option<Choice> {
-        let meant = |named: Option<Currency>| {
+        let mut all = self.resolutions_of(command, (purchase, event), currency);
+        all.find(|it| (it.note, it.card) == (note, card)).map(|it| it.choice)
+    }
+
+    pub(super) fn is_dismissed_on_a_card(&self, valid: &Valid, event: Event) -> bool {
+        let mut all = self.resolutions_of(&valid.command, (valid.command.request.id, event), valid.currency);
+        all.any(|it| it.note == 0 && it.card != 0)
+    }
+
+    fn resolutions_of(
+        &self,
+        command: &Command,
+        (purchase, event): (RequestId, Event),
+        currency: Option<Currency>,
+    ) -> impl Iterator<Item = &Resolved> {
+        let meant = move |named: Option<Currency>| {
             let own = || self.find_account(command).and_then(|row| self.accounts.get(row).currency());
             named.or_else(own).filter(|_| !event.is_full_reversal())
         };
-        let is_it =
-            |it: &&Resolved| (it.event, it.note) == (event, note) && meant(it.currency) == meant(currency);
-        self.resolutions.of_purchase(command.request.account, purchase).find(is_it).map(|it| it.choice)
+        let is_it = move |it: &&Resolved| it.event == event && meant(it.currency) == meant(currency);
+        self.resolutions.of_purchase(command.request.account, purchase).filter(is_it)
     }
 
     /// Whether the command records an exception that has been resolved. An edge records that of an unknown card
@@ -54,7 +72,8 @@ impl State {
                 .filter(|it| it.card.is_none_or(|card| card.key() == request.account))?;
             self.choice_for(
                 command,
-                (request.id, exception.event, exception.note_digest()),
+                (request.id, exception.event),
+                (exception.note_digest(), exception.card_digest()),
                 annotations.currency,
             )
         };
@@ -73,10 +92,10 @@ impl State {
                 choice.into_iter().for_each(|choice| Resolution { key, choice }.encode(&mut self.payload));
                 outcome
             }
-            Ok((_, Ending::Listed(Resolved { purchase, event, currency, note, choice, .. }))) => {
+            Ok((_, Ending::Listed(Resolved { purchase, event, currency, note, card, choice, .. }))) => {
                 self.payload.extend(currency.map_or(0, Currency::code).to_le_bytes());
                 let (mode, resolution) = (ResolvingMode::Keep, Resolution { key: ExceptionKey(0), choice });
-                Resolving { mode, resolution, purchase, event, note, ..Resolving::list(0) }
+                Resolving { mode, resolution, purchase, event, note, card, ..Resolving::list(0) }
                     .encode(&mut self.payload);
                 Outcome::OK
             }
@@ -94,7 +113,7 @@ impl State {
         annotations: &Annotations,
         resolving: &Resolving,
     ) -> Result<Ending, Outcome> {
-        let &Resolving { mode, resolution: Resolution { key, choice }, purchase, event, note, .. } =
+        let &Resolving { mode, resolution: Resolution { key, choice }, purchase, event, note, card, .. } =
             resolving;
         if mode == ResolvingMode::List {
             let found = self.resolutions.of_account(valid.command.request.account).nth(key.0 as usize);
@@ -106,7 +125,9 @@ impl State {
                 Some(standing),
             )
         };
-        match self.choice_for(&valid.command, (purchase, event, note), valid.currency) {
+        let choice_on =
+            |card| self.choice_for(&valid.command, (purchase, event), (note, card), valid.currency);
+        match choice_on(card).or_else(|| choice_on(0)) {
             standing if mode == ResolvingMode::Read => return Ok(Ending::Stands(Outcome::OK, standing)),
             Some(standing) => return Ok(stands(standing)),
             None => {}
@@ -131,7 +152,8 @@ impl State {
                 let record = record.unwrap_or_else(|| Record::under(own.rules, Facts::default()));
                 if note == 0
                     && !resolving.knows_conflict
-                    && self.is_row_in_conflict(&own, &record, resolving, remedy)
+                    && (self.is_dismissed_on_a_card(&own, event)
+                        || self.is_row_in_conflict(&own, &record, resolving, remedy))
                 {
                     return Err(Outcome::POSTED_OTHERWISE);
                 }
@@ -147,7 +169,8 @@ impl State {
         if !is_own {
             let (account, currency) = (valid.command.request.account, valid.currency);
             self.make_room(RESOLUTION_BYTES, 0);
-            self.resolutions.add(Resolved { account, purchase, event, currency, note, choice });
+            let card = if choice == Choice::Dismiss { card } else { 0 };
+            self.resolutions.add(Resolved { account, purchase, event, currency, note, card, choice });
         }
         Ok(ending)
     }

@@ -82,6 +82,29 @@ fn a_listed_choice_can_be_kept_by_another_account_and_the_list_leaves_nothing_in
 }
 
 #[test]
+fn an_event_that_was_dismissed_on_one_card_is_left_to_a_person_when_it_comes_another_way() {
+    for event in [row(7), Event::new(Step::P01, Advice, 7)] {
+        let (shard, as_sent) = (&mut shard(Settings::default(), 1), Choice::Purchase(id(1), Step::P01));
+        let on = |card: u128, reason, choice| {
+            let exception =
+                Exception { card: Some(types::CardId(card << 80)), ..Exception::new(event, reason) };
+            choose_for(1, id(1), &exception, choice)
+        };
+        for (ask, outcome) in [
+            (on(1, Outcome::UNKNOWN_CARD, Choice::Dismiss), Outcome::OK),
+            (event_of(1, id(1), event, EUROS), Outcome::ID_CONFLICT),
+            (on(1, Outcome::ID_CONFLICT, as_sent), Outcome::ALREADY_RESOLVED),
+            (on(2, Outcome::UNKNOWN_CARD, as_sent), Outcome::POSTED_OTHERWISE),
+            (on(2, Outcome::ID_CONFLICT, as_sent), Outcome::OK),
+        ] {
+            assert_eq!(shard.ask(&ask).outcome, outcome);
+        }
+        let repeat = shard.ask(&event_of(1, id(1), event, EUROS));
+        assert_eq!((repeat.outcome, repeat.balance), (Outcome::OK, 93));
+    }
+}
+
+#[test]
 fn a_dismissal_binds_before_its_account_exists_but_neither_a_corrected_currency_nor_another_note() {
     let shard = &mut shard(Settings::default(), 0);
     let unread = Exception { note: "0220".into(), ..Exception::new(row(9), Outcome::UNREADABLE) };

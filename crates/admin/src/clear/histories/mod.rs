@@ -49,6 +49,8 @@ struct History<'a> {
     /// Each dismissed payment and the amount that must not be posted, with its card if that was unknown.
     dismissed: BTreeSet<(usize, Option<i64>, Option<CardId>)>,
     dismissed_by_key: BTreeSet<ExceptionKey>,
+    /// Each dismissed payment, with the card that its exception named.
+    dismissed_on: BTreeSet<(usize, Option<CardId>)>,
     payment_of: BTreeMap<ExceptionKey, usize>,
     /// The outcomes of the rows and the choices.
     outcomes: BTreeSet<u8>,
@@ -88,6 +90,7 @@ impl<'a> History<'a> {
             moved,
             dismissed,
             dismissed_by_key,
+            dismissed_on: BTreeSet::new(),
             payment_of,
             outcomes,
             trace,
@@ -164,6 +167,10 @@ impl<'a> History<'a> {
         self.trace.push(format!("payment {payment} on card {} is `{outcome}`: {:x?}", row.holder, row.event));
         self.outcomes.insert(outcome.0);
         self.sent.insert(payment);
+        let is_dismissed = [None, Some(card)].iter().any(|&it| self.dismissed_on.contains(&(payment, it)));
+        if outcome == Outcome::RESOLVED && !is_dismissed && !self.moved.contains(&payment) {
+            return Err(format!("payment {payment} is dropped, although nobody dismissed it on this card"));
+        }
         self.account_for(before, payment, Some(card), false)
     }
 
@@ -216,6 +223,7 @@ impl<'a> History<'a> {
         ));
         self.outcomes.insert(outcome.0);
         if (choice, outcome) == (Choice::Dismiss, Outcome::OK) {
+            self.dismissed_on.insert((payment, *card));
             // A row with a step may come again once any field is corrected, and any row once its hold is.
             self.dismissed.insert((
                 payment,
@@ -245,6 +253,9 @@ impl<'a> History<'a> {
         } else if outcome == Outcome::OK {
             // The repeat adds the choice to the feed.
             self.command(ACCOUNT, &command);
+            if let (Choice::Dismiss, Some(card)) = (choice, case.sent.exception.card) {
+                self.dismiss_unknown_card(case, card);
+            }
         }
         outcome
     }
