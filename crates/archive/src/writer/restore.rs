@@ -114,13 +114,9 @@ pub(super) fn cross_restore(
     let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
     tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
     let is_own = origin.cluster == manifest.cluster;
-    let read: Vec<_> = tracks_in(manifest, origin.slot)
-        .map(|(_, it)| it.lineage)
-        .filter(|it| it.newest().is_some())
-        .collect();
     // A backup from just before an accepted loss has changes that the archive has given up.
     let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
-        || (is_own && may_part_before(&read, origin, reached));
+        || (is_own && may_part_before(manifest, origin, reached, backup));
     let is_level = is_own
         && reached < origin.slot
         && backup.is_some_and(|it| lacks_nothing_of(manifest, reached, origin, it));
@@ -215,11 +211,23 @@ fn is_known(manifest: &Manifest, loss: Loss, origin: Origin, backup: Option<&Bac
         })
 }
 
-/// Whether the backup at `origin` may be of another history than the one that has been `read` of its cluster, up to slot `reached`.
+/// Whether the backup at `origin` may be of another history than the one that has been read of its cluster, up to slot `reached`.
 ///
 /// A shard may have lost changes without a record of it, as after its configuration was rebuilt, or in slots that it has used again. But
-/// every shard was serving just before the backup's slot, and the branch that began last before it must be one that was read.
-fn may_part_before(read: &[Lineage], origin: Origin, reached: Slot) -> bool {
+/// the branch that began last before the backup must be one that was read. And a shard that was between two branches then may have lost
+/// the end of the first, unless the `backup` is known to go no further in it.
+fn may_part_before(
+    manifest: &Manifest,
+    origin: Origin,
+    reached: Slot,
+    backup: Option<&BackupHistory>,
+) -> bool {
+    let tracks = || tracks_in(manifest, origin.slot);
+    let read = Vec::from_iter(tracks().map(|(_, it)| it.lineage).filter(|it| it.newest().is_some()));
+    let has_its_end = |shard, read: &Lineage| {
+        let end = backup.and_then(|it| it.lineage_of(shard)?.newest());
+        end.is_some_and(|end| read.end_of(end.first) >= Some(end.through))
+    };
     let was_between_epochs = |lineage: &Lineage| {
         let mut pairs = lineage.branches().zip(lineage.branches().skip(1));
         pairs.any(|(one, next)| one.through < origin.slot && origin.slot < next.first.slot)
@@ -230,5 +238,6 @@ fn may_part_before(read: &[Lineage], origin: Origin, reached: Slot) -> bool {
         && !read.is_empty()
         && read.iter().all(can_tell)
         && !read.iter().flat_map(firsts).any(|first| first == origin.settled);
-    lacks_branch || read.iter().any(was_between_epochs)
+    lacks_branch
+        || tracks().any(|(shard, it)| was_between_epochs(&it.lineage) && !has_its_end(shard, &it.lineage))
 }

@@ -152,6 +152,24 @@ fn no_request_is_settled_with_what_came_before_a_backup_of_a_history_that_was_gi
 }
 
 #[test]
+fn a_backup_from_between_two_branches_leaves_a_gap_only_if_it_goes_further_in_the_first() {
+    let branch = |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
+    for (end, has_gap) in [(20, false), (25, true)] {
+        let (rig, slots) = rig_with_slots(1);
+        let mut manifest = Manifest::clone(&rig.writer.head());
+        let lineage = Lineage::from_iter([branch(10, Slot(20)), branch(40, slots[0])]);
+        manifest.tracks.iter_mut().for_each(|track| track.lineage = lineage);
+        let origin @ Origin { cluster, slot, .. } =
+            Origin { cluster: CLUSTER, slot: Slot(30), settled: Slot(10) };
+        let lineages = vec![Lineage::from_iter([branch(10, Slot(end))]); manifest.tracks.len()];
+        let backup =
+            crate::BackupHistory { cluster, slot, lineages, children: Vec::new(), unchanged_after: None };
+        cross_restore(&mut manifest, ClusterId(2), origin, Some(&backup)).unwrap();
+        assert_eq!(manifest.tracks[0].gapless_since.is_none(), has_gap, "{end}");
+    }
+}
+
+#[test]
 fn a_backup_is_of_another_history_if_it_lies_between_two_branches_or_in_one_that_was_never_read() {
     let branch = |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
     for (settled, slot, has_gap) in [(10, 20, false), (40, 50, false), (10, 30, true), (30, 50, true)] {
