@@ -1,6 +1,6 @@
 # A partial reversal that overtook its account's opening was lost
 
-Severity: wrong answer. Status: fixed. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** An independent audit of recorded requests.
 
@@ -15,6 +15,9 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 | Let every stored one count | A payment that stood whole under rules 8 would seem to be 300, and its reversal would give back only that. |
 | Answer `nothing_to_reverse` | It needs no mark, but hides a wrong account number, and the documents name `unknown_account`. |
 
-**Cost.** None. One that was decided before finalizing still does not count.
+**What remains.** One that was decided before finalizing does not count, even if its payment comes after that. An independent test showed it, and `found/early_partial_reversal_is_lost_across_finalizing.py` is expected to fail.
+It could count just when the payment is decided under rules 9. But neither a stored payment nor its record in the feed says which rules decided it, so both would need a mark. That has not been built.
+
+**Cost.** None.
 
 **Test.** `a_partial_reversal_that_overtakes_the_opening_counts_unless_earlier_rules_have_decided_it` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/audit/partial_reversal_before_the_opening_is_lost.py`.

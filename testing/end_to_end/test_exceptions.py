@@ -380,6 +380,30 @@ def test_a_posting_that_the_archive_cannot_confirm_after_a_restore_closes_no_lat
         assert (ada.listed(f"--archive {copy}"), clear(ada.cluster, line)[0], ada.books()) == ([], 0, (250, 0))
 
 
+def test_an_exception_beside_an_unconfirmed_posting_stays_listed_after_a_second_such_restore(tmp_path):
+    forgets, copy, folder = f"--set retry_window_millis=4000 {FORGETS}", tmp_path / "copy", tmp_path
+    sizes = "--set=log_bytes=16MiB --set=account_memory=16MiB --set=id_memory=32MiB"
+    for restores in range(3):
+        layout = {"crash_after": 5000, "options": forgets} | ({"spares": 1} if restores else {})
+        with Cluster(folder, **layout) as cluster:
+            cluster.run(f"archive --to {copy} --until-now" + " --after-restore" * (restores > 0))
+            archiver = cluster.start(f"archive --to {copy}")
+            if restores == 0:
+                line = f"{write(tmp_path / 'day.csv', [Holder(cluster).row(life_cycle(-DAY), 250)])} --archive {copy}"
+                assert clear(cluster, line)[0] == 0
+            elif restores == 1:
+                eventually("the ledger to forget the row", lambda cluster=cluster, line=line: clear(cluster, line)[2]["exceptions"])
+            cluster.run(f"archive --to {copy} --until-now")
+            assert json.loads(cluster.run(f"exceptions --archive {copy} --json").stdout)["open"] == min(restores, 1)
+            archiver.kill()
+        if restores < 2:
+            with Cluster(folder, **layout) as cluster:
+                Holder(cluster)
+                cluster.run("backup --to backup")
+            cluster.run(f"restore --from backup --dir new --without-archive {sizes} {forgets}")
+            folder /= "new"
+
+
 def test_a_row_whose_cause_has_passed_is_posted_where_its_advice_meets_it(ada):
     purchase = life_cycle()
     assert ada.send("0100", purchase, "A01", 1_000) == "00"

@@ -273,8 +273,8 @@ impl Cases {
         case.copies += 1;
         case.first_seen = case.first_seen.min(time);
         let is_allowed = |sent: &Sent| sent.exception.reason != Outcome::FORBIDDEN;
-        if is_allowed(&sent) && change.position.slot > unconfirmed_through {
-            case.doubted_through = unconfirmed_through;
+        if is_allowed(&sent) {
+            case.doubted_through = case.doubted_through.max(unconfirmed_through.min(change.position.slot));
         }
         if sent.exception.reason == Outcome::ID_CONFLICT {
             case.conflict_slot = case.conflict_slot.max(Some(change.position.slot));
