@@ -4,6 +4,7 @@
 //! A drain may take minutes, in which somebody may edit the file. So it is read again just before it is written.
 
 use std::fs::{File, TryLockError};
+use std::path::PathBuf;
 use std::thread;
 use std::time::{Duration, SystemTime};
 
@@ -148,6 +149,8 @@ pub fn move_node(args: &MoveArgs) -> anyhow::Result<()> {
         )
     };
     draft()?.check(path)?;
+    let holder = before.certificates.folder.holder(before.identity_of(process).name());
+    expect_writable_certificates(&before, Some(holder))?;
     let mut successor = None;
     if is_gone(&before, process)? {
         args.older_feed.expect_no_member_short(&before, moved)?;
@@ -292,6 +295,7 @@ fn remove(
     draft()?
         .check(&file.path)
         .with_context(|| format!("this cluster cannot have {} replicas", grid.replicas))?;
+    expect_writable_certificates(&before, None)?;
     expect_own_places(&before, removed)?;
     let in_children = last_replicas_of_children(&before)?;
     let leaving = removed | in_children;
@@ -470,6 +474,18 @@ fn authority(cluster: &Cluster) -> Result<Option<Authority>, TrustError> {
         Err(TrustError::NoAuthority(_)) => Ok(None),
         opened => opened.map(Some),
     }
+}
+
+/// A revocation, and the file of a new `holder`, are written only after processes have been stopped.
+pub fn expect_writable_certificates(cluster: &Cluster, holder: Option<PathBuf>) -> anyhow::Result<()> {
+    let Some(_locked) = authority(cluster).context("nothing was changed")? else { return Ok(()) };
+    let folder = &cluster.certificates.folder;
+    let own = folder.authority().read_dir()?.flatten().map(|it| it.path());
+    let own: Vec<_> = own.filter(|it| it.extension().is_some_and(|it| it == "pem")).collect();
+    own.into_iter().chain([folder.revoked()]).chain(holder).filter(|it| it.exists()).try_for_each(|path| {
+        durable::expect_replaceable(&path)
+            .with_context(|| format!("nothing was changed, as {} cannot be replaced", path.display()))
+    })
 }
 
 fn identities(cluster: &Cluster, nodes: NodeSet) -> Vec<Identity> {

@@ -6,7 +6,9 @@ use config::Draft;
 use types::Grid;
 
 use super::drain::drain;
-use super::layout::{Change, NewSite, add_processes, load_alone, revoke, write};
+use super::layout::{
+    Change, NewSite, add_processes, expect_writable_certificates, load_alone, revoke, write,
+};
 use super::output_mode::OutputMode;
 use super::wait::Timeout;
 use crate::cluster_file::ClusterFile;
@@ -79,6 +81,7 @@ fn remove(RemoveArgs { cluster: file, count, timeout, output_mode }: &RemoveArgs
         |draft| removed.iter().fold(draft, |draft: Draft, router| draft.without_node(&grid.name(router)));
     let draft = || Draft::read(&file.path).map(without);
     draft()?.check(&file.path)?;
+    expect_writable_certificates(&before, None)?;
     drain(&before, removed, *timeout, *output_mode)?;
     let revoked = revoke(&before, removed, *output_mode)?;
     let after = write(&draft()?, file, *output_mode)?;
