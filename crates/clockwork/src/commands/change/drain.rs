@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use config::Cluster;
+use protocol::State;
 use protocol::change::Change;
 use serde_json::json;
 use server::admin::{self, AdminError, AfterDrain};
@@ -58,7 +59,7 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         let unknown = expect_reached_or_unheard(&cluster, nodes - members).unwrap_or_default();
         ensure!(
             unknown.is_empty(),
-            "nothing was drained, as neither {} nor a replica that would hear it answers; check their `admin` ports",
+            "nothing was drained, as neither {} nor a replica that would hear it answers; check their `admin` ports and `clockwork status`",
             names(&cluster, unknown)
         );
         drain(&cluster, nodes, args.timeout, args.output_mode)?;
@@ -109,8 +110,13 @@ fn expect_reached_or_unheard(cluster: &Cluster, nodes: NodeSet) -> anyhow::Resul
             report
                 .context("nothing was drained, as the replicas still hear a process that does not answer")?;
         }
-        let home = cluster.grid.home_member(node).map(|it| it.shard);
-        if !replicas.iter().any(|it| it.roster.contains(node) || home.is_none_or(|home| home == it.shard)) {
+        let talks_to = |shard| match cluster.grid.home_member(node) {
+            Some(home) => home.shard == shard,
+            None => node.is_router() || cluster.grid.spares_of(shard).contains(node),
+        };
+        // A replica that is stalled or left out may be the one that is cut off.
+        let mut in_touch = replicas.iter().filter(|it| matches!(it.state, State::Serving | State::Sealed));
+        if !in_touch.any(|it| it.roster.contains(node) || talks_to(it.shard)) {
             unknown = unknown | NodeSet::only(node);
         }
     }
