@@ -381,7 +381,6 @@ impl Subject<'_> {
         page.counter("checkpoint_written_bytes", "Parts written for checkpoints", counters.checkpoint_bytes);
         let compared = counters.checkpoints_compared;
         page.counter("checkpoints_compared", "Checkpoints found equal to another replica's", compared);
-        page.counter("corruption_found", "Files in which corruption was found", counters.corruption_found);
         let has_gap = u8::from(status.feed_has_gap);
         page.gauge("feed_has_gap", "1 if changes are missing from the middle of this node's feed", has_gap);
         let help = "How much of the feed the archiver has yet to confirm. At 1 this node refuses payments";
@@ -396,6 +395,8 @@ impl Subject<'_> {
 
     /// The disk that the replica and the witnesses share.
     fn device(&self, page: &mut Exposition) {
+        let corrupt: u64 = self.report.statuses().map(|it| it.counters.corruption_found).sum();
+        page.counter("corruption_found", "Files in which corruption was found", corrupt);
         let help = "Writing and syncing one batch of a log";
         page.histogram("sync_seconds", help, &self.report.timings.sync, Resolution::Fine);
         if let Ok(disk) = rustix::fs::statvfs(&self.cluster.node(self.me).data_dir) {
