@@ -50,6 +50,8 @@ pub struct Outlook {
 pub struct Voters {
     /// Those that have a seat, or get one as soon as they start.
     pub seats: BTreeSet<u8>,
+    /// Those that have one now, of which a quorum is counted.
+    pub seated: BTreeSet<u8>,
     /// Those that answer the operator or another voter.
     pub running: BTreeSet<u8>,
     /// Those that every record names, each with the voters that do not reach it.
@@ -110,7 +112,8 @@ impl Outlook {
             return Err(Harm::NoReplica(shard));
         }
         let is_cut_off = |it: &NodeId| {
-            self.voters.unreached.get(it).is_some_and(|it| 2 * it.len() >= self.voters.seats.len())
+            let missed = self.voters.unreached.get(it);
+            missed.is_some_and(|it| !self.voters.is_quorum(self.voters.seated.difference(it).count()))
         };
         if let Some(replica) = replicas.iter().find(is_cut_off) {
             return Err(Harm::CutOff(replica));
@@ -156,20 +159,23 @@ impl Outlook {
 }
 
 impl Voters {
+    fn is_quorum(&self, voters: usize) -> bool {
+        2 * voters > self.seated.len()
+    }
+
     fn do_without(&self, voter: u8, is_for_good: bool) -> Result<(), Harm> {
         let others = self.named.iter().filter(|(it, _)| **it != voter);
         let serving = others.filter(|(_, missed_by)| missed_by.iter().all(|&it| it == voter)).count();
         let seats = self.seats.len();
         let outlast_one = |serving: usize, seats: usize| 2 * (serving - 1) > seats;
-        let is_most = |voters: usize| 2 * voters > seats;
         let loses_quorum = |(_, missed): &(&NodeId, &BTreeSet<u8>)| {
             let reached = || self.named.keys().filter(|it| !missed.contains(it));
             let others = reached().filter(|&&it| it != voter).count();
-            !missed.contains(&voter) && is_most(others + 1) && !is_most(others)
+            !missed.contains(&voter) && self.is_quorum(others + 1) && !self.is_quorum(others)
         };
         if !self.running.contains(&voter) {
             Ok(())
-        } else if !is_most(serving) {
+        } else if 2 * serving <= seats {
             Err(Harm::NoQuorum { voter, serving, seats })
         } else if let Some((&process, _)) = self.unreached.iter().find(loses_quorum) {
             Err(Harm::CutOff(process))
@@ -209,6 +215,7 @@ mod tests {
             unheard: BTreeMap::new(),
             voters: Voters {
                 seats: (0..5).collect(),
+                seated: (0..5).collect(),
                 running: (0..voters).collect(),
                 named,
                 unreached: BTreeMap::new(),
@@ -235,6 +242,15 @@ mod tests {
         assert_eq!(weigh(&outlook, Change::ReplaceVoter(2)), cut_off);
         outlook.voters.unreached.insert(NodeId(0), [0, 1, 2].into());
         assert_eq!(weigh(&outlook, Change::Drain(NodeSet::only(NodeId::spare(0)))), cut_off);
+    }
+
+    #[test]
+    fn voters_that_have_lost_their_seats_count_toward_no_quorum() {
+        let mut outlook = outlook(5);
+        outlook.voters.seats.extend([5, 6]);
+        outlook.voters.unreached.insert(NodeId(0), [0, 1, 5, 6].into());
+        assert_eq!(weigh(&outlook, Change::Drain(NodeSet::only(NodeId::spare(0)))), Ok(()));
+        assert_eq!(weigh(&outlook, Change::ReplaceVoter(2)), Err(Harm::CutOff(NodeId(0))));
     }
 
     #[test]

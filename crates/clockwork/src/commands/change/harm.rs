@@ -1,7 +1,7 @@
 //! The check before a change. [`protocol::change::weigh`] decides, and this asks the cluster and words the refusal.
 
 use anyhow::anyhow;
-use arbiter::{VoterState, VoterStatus};
+use arbiter::VoterState;
 use config::{Cluster, voter_name};
 use protocol::change::{Change, Harm, Outlook, Voters, weigh};
 use server::admin::{self, Shards};
@@ -15,12 +15,10 @@ use crate::survey::survey;
 /// Fails if `change` would stop a shard, or leave it less able to fail over. Returns the members among those that leave.
 pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<NodeSet> {
     let grid = cluster.grid;
-    let (touched, voters) = match change {
-        Change::Drain(leaving) | Change::RemoveReplicaSet(leaving) => (leaving, Vec::new()),
-        Change::AddReplicaSet => (NodeSet::EMPTY, Vec::new()),
-        Change::ReplaceVoter(_) | Change::RemoveVoter(_) => {
-            (NodeSet::EMPTY, arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).survey())
-        }
+    let (touched, stops_voter) = match change {
+        Change::Drain(leaving) | Change::RemoveReplicaSet(leaving) => (leaving, false),
+        Change::AddReplicaSet => (NodeSet::EMPTY, false),
+        Change::ReplaceVoter(_) | Change::RemoveVoter(_) => (NodeSet::EMPTY, true),
     };
     let configurations = match change {
         Change::AddReplicaSet if grid.spares > 0 => {
@@ -35,10 +33,10 @@ pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<Node
     let asked = (((members & grid.with_disks()) | grid.entry_points()) - touched).filter(|_| loses_member);
     let reports = survey(asked, |process| admin::process_status(cluster, process).ok());
     let reports = || reports.iter().filter_map(|(process, report)| Some((*process, report.as_ref()?)));
-    let callers = if voters.is_empty() {
-        reports().map(|(process, _)| process).collect::<NodeSet>() & members
-    } else {
+    let callers = if stops_voter {
         grid.with_disks()
+    } else {
+        reports().map(|(process, _)| process).collect::<NodeSet>() & members
     };
     let outlook = Outlook {
         grid,
@@ -53,22 +51,29 @@ pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<Node
             .filter(|(process, it)| it.is_serving && grid.entry_points().contains(*process))
             .map(|(process, it)| (process, it.forwarder.unheard_replicas))
             .collect(),
-        voters: voters_of(cluster, &voters, callers),
+        voters: voters_of(cluster, callers, stops_voter)?,
     };
     weigh(&outlook, change).map_err(|harm| explain(cluster, touched, harm))?;
     Ok(members & touched)
 }
 
 /// `callers` are the processes whose reach matters.
-fn voters_of(cluster: &Cluster, all: &[VoterStatus], callers: NodeSet) -> Voters {
+fn voters_of(cluster: &Cluster, callers: NodeSet, stops_voter: bool) -> anyhow::Result<Voters> {
+    let unreached = admin::unreached_voters(cluster, callers);
+    if unreached.is_empty() && !stops_voter {
+        return Ok(Voters::default());
+    }
+    let all = &arbiter::connect(cluster, cluster.credentials_for(Role::Operator)?).survey();
     let answering = || all.iter().filter(|it| it.state != VoterState::Down);
     let named = all.iter().filter(|it| matches!(it.state, VoterState::Serving | VoterState::CutOff));
-    Voters {
-        unreached: admin::unreached_voters(cluster, callers),
+    Ok(Voters {
+        unreached,
+        // A voter that has been dropped still has the seats of its own day.
+        seated: all.iter().filter(|it| it.named > 0).flat_map(|it| it.roll.seated.iter().copied()).collect(),
         seats: cluster.voters.iter().map(|it| it.number).chain(arbiter::unlisted_voters(all)).collect(),
         running: answering().flat_map(|it| it.roll.heard.iter().copied().chain([it.number])).collect(),
         named: named.map(|it| (it.number, it.missed_by.iter().copied().collect())).collect(),
-    }
+    })
 }
 
 fn explain(cluster: &Cluster, leaving: NodeSet, harm: Harm) -> anyhow::Error {
