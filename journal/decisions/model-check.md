@@ -184,8 +184,8 @@ broke a promise. It took 23 minutes and 3 GB. Four searches of the seal and of w
 
 ## Leaps of the wall clocks
 
-`leaps.rs` drives the shipped `SteadyTime`, `Denial` and `VoterClock` for two replicas and three voters. All wall clocks step together, by 9 s or eight days, and processes restart or are suspended between any two readings.
-Every run of four such events takes 10,188,103 states and 37 s on four threads, and keeps the promises. CI tries three. The model has no standby, no single wrong clock and no late reading, which are left to the simulator.
+`leaps.rs` drives the shipped `SteadyTime`, `Denial` and `VoterClock` for two replicas and three voters. All wall clocks step together, ahead by 9 s or eight days or back by a day, and processes restart or are suspended between any two readings.
+Every run of four such events takes 18,340,585 states, and keeps the promises. CI tries three. The model has no standby, no single wrong clock and no late reading, which are left to the simulator.
 
 It found three faults in our first versions. [Two let small steps through](../bugs/small-steps-of-every-clock-get-past-the-denial.md). In the third, two voters were suspended, and the log then passed their counts.
 They were taken to deny nothing, and so outvoted the one that had seen a later leap. They now count toward the half, and only their times are passed over.

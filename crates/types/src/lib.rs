@@ -65,7 +65,7 @@ pub use instruction::{Instruction, NO_CAP, SECONDS_IN_A_DAY};
 pub use kind::Kind;
 pub use late::{Approval, Late, LateStep, Unwrapped};
 pub use lineage::{Branch, Lineage, Origin};
-pub use machine_time::{MachineTime, VoterClock, VoterCount};
+pub use machine_time::{BrokenCount, MachineTime, VoterClock, VoterCount};
 pub use patience::Patience;
 pub use profile_key::ProfileKey;
 pub use request::{AccountId, Request, RequestId, Requests, Ticket};

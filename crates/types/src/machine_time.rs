@@ -4,8 +4,11 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use crate::time_count::{LeapWait, TimeCount};
+use crate::time_count::{LeapWait, MAX_LEAP, TimeCount};
 use crate::{Incarnation, Moment, UnixTime};
+
+/// How many counts a voter keeps besides its first.
+const FALLBACKS: usize = 3;
 
 /// A reading of one machine's wall clock.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -32,13 +35,17 @@ pub enum VoterCount {
         /// Where the count began.
         since: UnixTime,
     },
-    /// It has made one, which has yet to last.
-    Leapt {
-        /// The last count before that.
-        from: UnixTime,
-        /// The count now.
-        seen: UnixTime,
-    },
+    /// It has made one, which has yet to last. These counts deny it. The others matter only if a log shows that the first is wrong.
+    Leapt([Option<BrokenCount>; 1 + FALLBACKS]),
+}
+
+/// A count that its wall clock has left behind.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct BrokenCount {
+    /// The count now.
+    pub seen: UnixTime,
+    /// The last count before the leap.
+    pub from: UnixTime,
 }
 
 impl MachineTime {
@@ -51,47 +58,97 @@ impl MachineTime {
     }
 }
 
+/// A count from one reading of a wall clock, which may have been wrong.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Count {
+    time: TimeCount,
+    last_unbroken: UnixTime,
+}
+
+impl Count {
+    fn start(monotonic: Moment, wall: UnixTime) -> Self {
+        Self { time: TimeCount { monotonic, wall, seen: wall }, last_unbroken: wall }
+    }
+
+    fn advance(&mut self, monotonic: Moment, wall: UnixTime) {
+        self.time.advance(monotonic, wall);
+        if self.broken_by(wall).is_none() {
+            self.last_unbroken = self.time.seen;
+        }
+    }
+
+    fn broken_by(&self, wall: UnixTime) -> Option<BrokenCount> {
+        let seen = self.time.seen;
+        (wall - seen > MAX_LEAP).then_some(BrokenCount { seen, from: self.last_unbroken })
+    }
+
+    fn agrees_with(&self, other: &Self) -> bool {
+        (self.time.seen - other.time.seen).max(other.time.seen - self.time.seen) <= MAX_LEAP
+    }
+}
+
 /// The clocks of one life of a voter. It counts the time that passes for the nodes that start later (Rule 5).
+///
+/// A voter cannot tell on which side of a step its wall clock was right. So it counts on from both, and a node's log decides.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct VoterClock {
     life: Incarnation,
-    count: TimeCount,
+    count: Count,
+    /// The counts from the other times that the wall clock has shown since a leap last lasted.
+    fallbacks: [Option<Count>; FALLBACKS],
     wait: LeapWait,
     /// The same for a step back.
     wait_behind: LeapWait,
     began: UnixTime,
-    last_unbroken: UnixTime,
 }
 
 impl VoterClock {
     /// Begins to count from what the wall clock shows.
     pub fn start(life: Incarnation, monotonic: Moment, wall: UnixTime) -> Self {
-        let count = TimeCount { monotonic, wall, seen: wall };
         Self {
             life,
-            count,
+            count: Count::start(monotonic, wall),
+            fallbacks: [None; FALLBACKS],
             wait: LeapWait::default(),
             wait_behind: LeapWait::default(),
             began: wall,
-            last_unbroken: wall,
+        }
+    }
+
+    /// Keeps `count` unless one like it is kept. The newest makes room, as the oldest are from before the trouble.
+    fn keep(&mut self, count: Count) {
+        if !self.fallbacks.iter().flatten().chain([&self.count]).any(|it| it.agrees_with(&count)) {
+            let free = self.fallbacks.iter().position(Option::is_none);
+            self.fallbacks[free.unwrap_or(FALLBACKS - 1)] = Some(count);
         }
     }
 
     /// What the voter says when its `machine` has these readings.
     pub fn tell(&mut self, machine: u32, monotonic: Moment, wall: UnixTime) -> MachineTime {
-        self.count.advance(monotonic, wall);
-        self.wait.note(monotonic, wall - self.count.seen);
-        self.wait_behind.note(monotonic, self.count.seen - wall);
-        // The count may have begun on a clock that was ahead, and would then deny no leap up to there.
-        let was_ahead = wall < self.began || self.wait_behind.is_over(monotonic);
-        if was_ahead || self.wait.is_over(monotonic) {
-            *self = Self::start(self.life, monotonic, wall);
-        }
-        let count = if self.wait.has_begun() {
-            VoterCount::Leapt { from: self.last_unbroken, seen: self.count.seen }
+        self.fallbacks
+            .iter_mut()
+            .flatten()
+            .chain([&mut self.count])
+            .for_each(|it| it.advance(monotonic, wall));
+        self.wait.note(monotonic, wall - self.count.time.seen);
+        self.wait_behind.note(monotonic, self.count.time.seen - wall);
+        let (former, afresh) = (self.count, Self::start(self.life, monotonic, wall));
+        if self.wait.is_over(monotonic) {
+            *self = afresh;
+        } else if wall < self.began || self.wait_behind.is_over(monotonic) {
+            // The count may have begun on a clock that was ahead, and would then deny no leap up to there.
+            *self = Self { fallbacks: self.fallbacks, ..afresh };
+            self.keep(former);
         } else {
-            self.last_unbroken = self.count.seen;
-            VoterCount::Unbroken { since: self.began }
+            self.keep(afresh.count);
+        }
+        let count = match self.count.broken_by(wall) {
+            None => VoterCount::Unbroken { since: self.began },
+            first => {
+                let mut counts = [first; 1 + FALLBACKS];
+                counts[1..].copy_from_slice(&self.fallbacks.map(|it| it?.broken_by(wall)));
+                VoterCount::Leapt(counts)
+            }
         };
         MachineTime {
             monotonic: Some((self.life, monotonic)),
@@ -112,8 +169,8 @@ mod tests {
         let (monotonic, wall) = clocks(&readings[0]);
         let mut clock = VoterClock::start(Incarnation(1), monotonic, wall);
         let told: Vec<_> = readings.iter().map(clocks).map(|it| clock.tell(0, it.0, it.1)).collect();
-        let VoterCount::Leapt { seen, .. } = told.last()?.count? else { return None };
-        Some(seen.0 / SECOND)
+        let VoterCount::Leapt(counts) = told.last()?.count? else { return None };
+        Some(counts[0]?.seen.0 / SECOND)
     }
 
     #[test]

@@ -3,11 +3,12 @@
 //! A process that starts during a leap has seen nothing that an outage would not have shown it. So it goes by those that ran on:
 //! by a peer that denies the leap, or failing that by most of the voters. Only if neither does are the wall clocks believed.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::time_count::LeapWait;
-use types::{Incarnation, MachineTime, Moment, UnixTime, VoterCount};
+use types::time_count::{LEAP_WAIT, LeapWait};
+use types::{BrokenCount, Incarnation, MachineTime, Moment, UnixTime, VoterCount};
 
 use super::elapsed::Elapsed;
 use super::{MAX_LEAP, SteadyTime, TOLERANCE};
@@ -35,11 +36,12 @@ pub struct Denial<S> {
     elapsed: Option<Elapsed<S>>,
     seen: Option<UnixTime>,
     wait: LeapWait,
+    deniers: Deniers,
 }
 
 impl<S> Default for Denial<S> {
     fn default() -> Self {
-        Self { elapsed: None, seen: None, wait: LeapWait::default() }
+        Self { elapsed: None, seen: None, wait: LeapWait::default(), deniers: Deniers::default() }
     }
 }
 
@@ -76,7 +78,7 @@ impl<S: Copy + Ord> Denial<S> {
     {
         self.count_on(heard, clocks());
         if let Some(time) = self.time_to_count_from(heard) {
-            self.elapsed = Some(Elapsed::since(time));
+            (self.elapsed, self.deniers) = (Some(Elapsed::since(time)), Deniers::default());
             self.count_on(heard, clocks());
         }
     }
@@ -93,7 +95,7 @@ impl<S: Copy + Ord> Denial<S> {
             elapsed.reach(UnixTime(steady.0.saturating_sub(leave.as_nanos() as u64)));
             clocks.for_each(|(source, monotonic, wall)| elapsed.hear(source, monotonic, wall));
         }
-        self.seen = self.elapsed.as_ref().map(Elapsed::furthest).or_else(|| heard.denial_of_voters());
+        self.seen = self.elapsed.as_ref().map(Elapsed::furthest).or_else(|| self.deniers.count(heard));
         self.wait.note(heard.awake, self.seen.map_or(Duration::ZERO, |seen| heard.most - seen));
     }
 
@@ -109,24 +111,44 @@ impl<S: Copy + Ord> Denial<S> {
     }
 }
 
-impl<S: Copy + Ord> ClocksHeard<'_, S> {
-    /// The voters' count, if half of them or more deny a leap that the log leaves open.
-    fn denial_of_voters(&self) -> Option<UnixTime> {
-        let leaps = self.voters.iter().filter_map(|it| match it.count? {
-            VoterCount::Leapt { from, seen } => Some((seen, from)),
-            VoterCount::Unbroken { .. } => None,
+/// The voters that deny a leap, by machine, each with its last word and when that was heard. A voter that restarts or falls silent
+/// has not taken its word back.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Deniers(BTreeMap<u32, (MachineTime, Moment)>);
+
+impl Deniers {
+    fn hear(&mut self, voters: &[MachineTime], awake: Moment) {
+        let life = |it: &MachineTime| (it.machine, it.monotonic.map(|(life, _)| life));
+        self.0.retain(|_, (word, at)| {
+            awake - *at < LEAP_WAIT && voters.iter().all(|it| life(it) != life(word))
         });
-        // One wrong clock must stop nothing, even while another voter is down.
-        let enough = self.voters.len().div_ceil(2).max(2).min(self.voters.len());
-        if leaps.clone().count() < enough || Bug::VotersDenyNoLeap.is_planted() {
-            return None;
-        }
-        let (seen, from) = leaps.filter(|&(seen, _)| self.steady.has_say(seen)).max()?;
-        // They may only have been suspended, which one that kept running shows.
-        let ran_on = |it: &&MachineTime| matches!(it.count, Some(VoterCount::Unbroken { since }) if since <= from + TOLERANCE);
-        self.voters.iter().filter(ran_on).map(|it| it.time).chain([seen]).max()
+        let denying = voters.iter().filter(|it| matches!(it.count, Some(VoterCount::Leapt(_))));
+        self.0.extend(denying.map(|&it| (it.machine, (it, awake))));
     }
 
+    /// The voters' count, if half of them or more deny a leap that the log leaves open.
+    fn count<S: Copy + Ord>(&mut self, heard: &ClocksHeard<'_, S>) -> Option<UnixTime> {
+        self.hear(heard.voters, heard.awake);
+        let all = self.0.len() + heard.voters.iter().filter(|it| !self.0.contains_key(&it.machine)).count();
+        // One wrong clock must stop nothing, even while another voter is down.
+        if self.0.len() < all.div_ceil(2).max(2).min(all) || Bug::VotersDenyNoLeap.is_planted() {
+            return None;
+        }
+        let left_open = |&(word, at): &(MachineTime, Moment)| {
+            let VoterCount::Leapt(counts) = word.count? else { return None };
+            let by_now = |it: BrokenCount| BrokenCount { seen: it.seen + (heard.awake - at), ..it };
+            let [first, others @ ..] =
+                counts.map(|it| it.map(by_now).filter(|it| heard.steady.has_say(it.seen)));
+            first.or(others.into_iter().flatten().min())
+        };
+        let BrokenCount { seen, from } = self.0.values().filter_map(left_open).max()?;
+        // They may only have been suspended, which one that kept running shows.
+        let ran_on = |it: &&MachineTime| matches!(it.count, Some(VoterCount::Unbroken { since }) if since <= from + TOLERANCE);
+        heard.voters.iter().filter(ran_on).map(|it| it.time).chain([seen]).max()
+    }
+}
+
+impl<S: Copy + Ord> ClocksHeard<'_, S> {
     /// Whether the log or any wall clock is far beyond `time`. To count from there would make a leap of its correction.
     fn may_be_behind(&self, time: UnixTime) -> bool {
         let latest = self.voters.iter().map(|it| it.time).chain(self.steady.latest()).max();
@@ -143,7 +165,7 @@ mod tests {
         let (from, most) = (UnixTime(0), UnixTime(0) + 3 * MAX_LEAP);
         let voter = |it| {
             let count = if it < leapt {
-                VoterCount::Leapt { from, seen: from }
+                VoterCount::Leapt([Some(BrokenCount { from, seen: from }), None, None, None])
             } else {
                 VoterCount::Unbroken { since: most }
             };

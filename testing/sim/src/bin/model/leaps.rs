@@ -24,6 +24,7 @@ const SECOND: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_secs(3_600);
 /// How far the wall clocks step: by less than a leap, or by eight days.
 const STEPS: [Duration; 2] = [Duration::from_secs(9), Duration::from_secs(691_200)];
+const STEP_BACK: Duration = Duration::from_secs(86_400);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Leaps {
@@ -37,6 +38,8 @@ pub struct Leaps {
 struct Replica {
     steady: SteadyTime<usize>,
     denial: Denial<usize>,
+    /// Whether it has heard, during this leap, most voters from before it.
+    was_warned: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -47,6 +50,8 @@ pub struct State {
     true_time: UnixTime,
     /// How far ahead every wall clock is.
     error: Duration,
+    /// Whether they are all behind instead.
+    is_behind: bool,
     committed: UnixTime,
     events: u8,
     past: Past,
@@ -76,6 +81,7 @@ pub enum Step {
     },
     Pass(Duration),
     SetClocksAhead(Duration),
+    SetClocksBack,
     SetClocksRight,
     Restart(usize),
     /// So many processes, from the first on, are suspended for an hour without their kernels' knowledge.
@@ -88,7 +94,15 @@ impl Leaps {
 
 impl State {
     fn wall(&self) -> UnixTime {
-        self.true_time + self.error
+        if self.is_behind {
+            UnixTime(self.true_time.0 - STEP_BACK.as_nanos() as u64)
+        } else {
+            self.true_time + self.error
+        }
+    }
+
+    fn are_clocks_right(&self) -> bool {
+        self.wall() == self.true_time
     }
 
     fn ask_voters(&mut self) -> [MachineTime; VOTERS] {
@@ -99,11 +113,12 @@ impl State {
     /// Returns whether replica `me`, which has run for `ran` since it last looked, may close a slot at the wall clocks' time.
     fn watch(&mut self, me: usize, hears_peer: bool, ran: Duration) -> bool {
         let (most, voters, peer) = (self.wall(), self.ask_voters(), self.replicas[1 - me].clone());
-        let (Replica { steady, denial }, awake) = (&mut self.replicas[me], self.clocks[me].1);
+        let (Replica { steady, denial, was_warned }, awake) = (&mut self.replicas[me], self.clocks[me].1);
         let is_told = hears_peer && (peer.denial.denies_leap() || denial.denies_leap());
         let told = peer.denial.count().filter(|_| is_told);
         let are_voters_new = 2 * self.past.started_in_leap.iter().filter(|it| **it).count() > VOTERS;
-        self.past.may_leap |= denial.count().or(told).is_none() && are_voters_new && !self.error.is_zero();
+        *was_warned = !self.error.is_zero() && (*was_warned || !are_voters_new);
+        self.past.may_leap |= denial.count().or(told).is_none() && !*was_warned && !self.error.is_zero();
 
         steady.hear(me, most, Moment(0));
         steady.run(ran, most);
@@ -130,16 +145,16 @@ impl State {
 
     fn pass(&mut self, span: Duration, suspended: usize) {
         self.past.may_leap |= span >= LEAP_WAIT && !self.error.is_zero();
-        self.past.must_leap |= span >= LEAP_WAIT;
+        self.past.must_leap |= span >= LEAP_WAIT && !self.is_behind;
         self.true_time = self.true_time + span;
         self.clocks[suspended..].iter_mut().for_each(|(_, monotonic)| *monotonic = *monotonic + span);
         (0..REPLICAS)
             .for_each(|it| self.watch_if_running(it, if it < suspended { Duration::ZERO } else { span }));
     }
 
-    fn set_error(&mut self, error: Duration) {
-        (self.error, self.past.must_leap) = (error, false);
-        self.past.started_in_leap = self.past.started_in_leap.map(|it| it && !error.is_zero());
+    fn set_error(&mut self, error: Duration, is_behind: bool) {
+        (self.error, self.is_behind, self.past.must_leap) = (error, is_behind, false);
+        self.past.started_in_leap = self.past.started_in_leap.map(|it| it && !self.are_clocks_right());
         self.pass(SECOND, 0);
     }
 
@@ -150,7 +165,7 @@ impl State {
             None => self.replicas[process] = Replica::default(),
             Some(voter) => {
                 self.voters[voter] = VoterClock::start(life, Moment(0), self.wall());
-                self.past.started_in_leap[voter] = !self.error.is_zero();
+                self.past.started_in_leap[voter] = !self.are_clocks_right();
             }
         }
     }
@@ -180,6 +195,7 @@ impl Model for Leaps {
             clocks: Default::default(),
             true_time: DAWN,
             error: Duration::ZERO,
+            is_behind: false,
             committed: DAWN,
             events: 0,
             past: Past::default(),
@@ -196,7 +212,8 @@ impl Model for Leaps {
         }
         if state.events < self.events {
             steps.extend(STEPS.map(Step::SetClocksAhead));
-            steps.extend((!state.error.is_zero()).then_some(Step::SetClocksRight));
+            steps.extend((!state.is_behind).then_some(Step::SetClocksBack));
+            steps.extend((!state.are_clocks_right()).then_some(Step::SetClocksRight));
             steps.push(Step::Pass(LEAP_WAIT));
             // The last voter is like the others.
             steps.extend((0..REPLICAS + VOTERS - 1).map(Step::Restart));
@@ -217,8 +234,9 @@ impl Model for Leaps {
                 }
             }
             Step::Pass(span) => next.pass(span, 0),
-            Step::SetClocksAhead(step) => next.set_error(next.error + step),
-            Step::SetClocksRight => next.set_error(Duration::ZERO),
+            Step::SetClocksAhead(step) => next.set_error(next.error + step, false),
+            Step::SetClocksBack => next.set_error(Duration::ZERO, true),
+            Step::SetClocksRight => next.set_error(Duration::ZERO, false),
             Step::Restart(process) => next.restart(process),
             Step::Suspend(count) => {
                 next.past.has_suspension = true;
@@ -235,7 +253,7 @@ impl Model for Leaps {
         vec![
             Property::always(NO_LEAP, |_, state: &State| state.past.may_leap || !state.past.has_leapt),
             Property::always(TRUE_TIME, |_, state: &State| {
-                !state.error.is_zero() || state.past.were_all_suspended || state.will_serve()
+                !state.are_clocks_right() || state.past.were_all_suspended || state.will_serve()
             }),
             Property::always(LASTING_LEAP, |_, state: &State| !state.past.must_leap || state.will_serve()),
             Property::sometimes("a leap", |_, state: &State| state.past.has_leapt),
