@@ -15,3 +15,4 @@ Always answering `unavailable` would be simpler, but `clear` and `resolve` tell 
 **Tests.** `a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyond_doubt`, `found/router_that_missed_finalizing_calls_a_payment_invalid.py` and `found/router_paused_during_finalizing_calls_a_payment_invalid.py`.
 
 **Cost.** Finalizing takes 4 s longer while a router is down. A router can still be misled by an idle spare that was cut off with it, until that one hears from the voters.
+That is by reading. In five runs with both on one machine that was cut off, no retry got `invalid`.
