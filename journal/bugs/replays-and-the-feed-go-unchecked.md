@@ -62,5 +62,6 @@ So a witness that was sized for sparse traffic fills up to twice as fast, and a 
   The answers differ, but if nothing that depends on them was synced first, the disks and the replays are the same. A rule that refuses the first run must refuse the second, which is an ordinary power cut.
   So a digest must be synced before the answer leaves. Demanding two equal replays would miss the second scenario, and would stop a shard whose other folder is damaged until a copy ends.
   Syncing the digest with its own entry would put the ledger's work before every sync, and needs a new format of the log. Neither of those was built.
+  A trial of the second commit passed both scenarios with 100 seeds.
 - If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
 - A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.

@@ -168,12 +168,28 @@ fn status_names_the_differing_replay_of_a_spare_that_is_also_the_witness() {
     harness.decide(&format!("authorize --account {} --amount 1", CARD + 1)).exits(0);
 }
 
-#[test]
-fn a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay() {
-    let mut harness = Harness::started(&with_a_lasting_witness().set("checkpoint_bytes_per_s", "1MiB"));
+fn with_slow_checkpoints() -> Harness {
+    let harness = Harness::started(&with_a_lasting_witness().set("checkpoint_bytes_per_s", "1MiB"));
     let rows: String = (1..60_000).map(|account| format!("{account},1,0,\n")).collect();
     fs::write(harness.path().join("accounts.csv"), format!("number,balance,limit,profile\n{rows}")).unwrap();
     harness.run("import accounts.csv").exits(0);
+    harness
+}
+
+#[test]
+fn a_backup_has_no_checkpoint_from_before_a_trusted_replay() {
+    let mut harness = with_slow_checkpoints();
+    let trusting = make_a_replay_differ(&mut harness);
+    let _trusted = Background::start(harness.path(), &trusting);
+    status_when(harness.path(), "both serve", |status| states(status) == ["serving"; 2]);
+    harness.kill(R0S0);
+    harness.run("backup --to saved --wait-seconds 120").exits(0);
+    harness.run("backup --verify saved").exits(0);
+}
+
+#[test]
+fn a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay() {
+    let mut harness = with_slow_checkpoints();
     let trusting = make_a_replay_differ(&mut harness);
     harness.wipe(R0S0).unwrap();
     harness.start(R0S0).unwrap();

@@ -5,7 +5,7 @@ use types::{NodeId, ReplicaId, ReplicaSet, Slot};
 
 use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
-use crate::recovery::join::{Rebuild, Shortage, Sources};
+use crate::recovery::join::{Rebuild, Shortage, Sources, would_stop_a_copier};
 use crate::transport::datagram::{Report, Standing};
 use crate::{
     Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest, Unhealthy,
@@ -49,9 +49,13 @@ impl Node {
         if let BackupReadRequest::Committed { needed, .. } = request {
             self.want_entry(needed);
         }
+        let is_withheld = |replica| {
+            matches!(request, BackupReadRequest::Checkpoint)
+                && self.configuration.as_ref().is_some_and(|it| would_stop_a_copier(&self.cx, replica, it))
+        };
         match &self.shard_state {
             ShardState::Loaded(LocalCopy::Replica(replica), Role::Open(_) | Role::Sealed)
-                if !self.has_diverged =>
+                if !self.has_diverged && !is_withheld(replica) =>
             {
                 self.backup_source.handle_call(&mut self.cx, replica, call, request);
             }

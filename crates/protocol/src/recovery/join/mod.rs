@@ -22,7 +22,7 @@ use types::{ReplicaId, ReplicaSet};
 
 pub use catch_up::{CatchUp, CatchUpFailure};
 pub use rebuild::{Rebuild, Shortage};
-pub use source::Source;
+pub use source::{Source, would_stop_a_copier};
 
 /// The nodes that a joiner may fetch entries from.
 #[derive(Clone, Copy)]

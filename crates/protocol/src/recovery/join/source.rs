@@ -68,7 +68,7 @@ impl Witnessed {
 /// Rule 4: whether a replay from its checkpoint may differ, which only this node has an operator's leave for. The next one is then under way.
 ///
 /// A shard that is short of copies may be unable to finish that without the copier.
-fn would_stop_a_copier(cx: &Context, replica: &Replica, configuration: &Configuration) -> bool {
+pub fn would_stop_a_copier(cx: &Context, replica: &Replica, configuration: &Configuration) -> bool {
     let is_replaying = replica.ledger.applied().slot < configuration.last_cut().slot;
     cx.config.tuning.trust_replay_through.is_some()
         && (is_replaying || replica.ledger.differs_at() > Some(replica.checkpoints.fingerprint().slot))
