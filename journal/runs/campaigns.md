@@ -119,6 +119,9 @@ These ran at 15e03a38, from seed 5700000000 on, as six processes of `clockwork-s
 | `sites` | 1,700 | 23 | None |
 | `splits` | 1,700 | 25 | [5700000733](../bugs/child-counts-time-from-a-clock-that-was-set-back.md), which is fixed |
 
+With the code of ec297566, from seed 5710000000 on and 50 at a time, none failed of 2,550 as drawn, 800 of `lasting-faults`, 800 of `sites` and 800 of `splits`.
+A core ran 82 of the first kind in a minute.
+
 We also built 0387cf31, and traced its two unexplained seeds.
 
 - Seed 1200011298 was [a false warning](../bugs/restarted-witness-passes-for-a-member.md) that today's code still gave. It is fixed.
