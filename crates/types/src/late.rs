@@ -21,7 +21,7 @@ pub struct Late {
     pub branch: Branch,
     /// Whether it has a reversal in full, with whatever outcome.
     pub is_reversed: bool,
-    /// The plain request that a reversal would undo, if that was approved.
+    /// The plain request that a reversal would undo, if that was approved or is an `authorize` beside events.
     pub approval: Option<Approval>,
     /// The approval's [`Change::cap_day`].
     pub cap_day: u64,
@@ -291,7 +291,10 @@ impl<'a> Own<'a> {
         let posted: i128 = self.0.iter().map(|change| i128::from(change.posted_change)).sum();
         // An earlier release's advice may have posted a debit that was declined.
         let stands = |it: &&Change| it.outcome == Outcome::OK || (it.kind.is_debit() && posted < 0);
-        let &Change { kind, amount, hold, .. } = self.original().filter(stands)?;
+        // Beside events, even a declined `authorize` decides whether the reversal's answer names an amount.
+        let has_events = self.0.iter().any(|change| change.kind == Kind::EVENT);
+        let matters = |it: &&Change| stands(it) || (has_events && it.kind == Kind::AUTHORIZE);
+        let &Change { kind, amount, hold, .. } = self.original().filter(matters)?;
         let amount = if kind.is_debit() { -posted } else { amount.into() };
         Some(Approval {
             kind,

@@ -146,6 +146,22 @@ fn a_reversal_beside_events_names_one_amount_in_time_and_late() {
 }
 
 #[test]
+fn a_late_reversal_of_a_hold_beside_a_declined_payment_names_one_amount_to_its_retry() {
+    let shard = &mut shard(tiny());
+    let (id, feed) = (shard.new_id(), &mut Vec::new());
+    assert_eq!(shard.send(Kind::AUTHORIZE, 1, id, 500).0, Outcome::INSUFFICIENT_FUNDS);
+    send(shard, id, "A01", Request, 15);
+    forget(shard, id);
+    let reversal = Ask::new(Kind::REVERSE, 1, id, 0);
+    let first = send_late(shard, feed, &reversal);
+    assert_eq!((first.outcome, first.balance), (Outcome::OK, 100));
+    feed.extend(shard.take_changes());
+    let retry = LateStep::of(&reversal.request(), feed, UnixTime(0), Default::default());
+    let LateStep::Answered { payload, .. } = retry else { panic!("the archive lacks it") };
+    assert_eq!(payload, first.payload);
+}
+
+#[test]
 fn a_young_purchase_keeps_its_record_when_its_older_posting_is_forgotten() {
     let answers = before_and_after(tiny(), |shard| {
         let (purchase, older) = (shard.new_id(), RequestId::new(shard.now_millis - 90, 1));
