@@ -4,6 +4,7 @@ import json
 import shutil
 import time
 from datetime import UTC, datetime
+from itertools import permutations
 
 import duckdb
 import pytest
@@ -160,3 +161,15 @@ def test_a_damaged_run_is_written_again_from_the_feed_before_it_is_published(clu
         run.write_bytes(run.read_bytes().replace(b"HOTEL", b"MOTEL"))
     assert "is written again from the feed" in cluster.run("archive --to out --until-now").stderr
     assert settle(cluster) == [("HOTEL", 10)]
+
+
+def test_no_reversal_or_decline_takes_a_sale_from_its_merchant(cluster):
+    cluster.request("open --account 1 --balance 1000 --currency 978")
+    decline, sale, reversal = ("request", "A01", 5_000, "OTHER"), ("advice", "P01", 100, "HOTEL"), ("reversal", "P01", 80, "SWITCH")
+    for messages in *permutations([decline, sale, reversal]), [("advice", "P01", 100, None), reversal]:
+        path = f"/purchases/{new_key()}/events"
+        for class_, step, amount, merchant in messages:
+            event = {"class": class_, "step": step, "amount": amount, "currency": 978}
+            Curl(cluster.http).decide("POST", 1, path, event | ({"reference": {"merchant": merchant}} if merchant else {}))
+    cluster.run("archive --to out --until-now")
+    assert settle(cluster) == [("HOTEL", 6 * 80), (None, 80)]
