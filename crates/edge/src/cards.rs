@@ -71,6 +71,11 @@ impl State {
         self.fit.or(self.seems_wrong().then_some(KeyFit::Wrong))
     }
 
+    /// Whether neither the ledger nor a card has spoken for the key. Its file is then as good, as it would be after a restart.
+    fn is_unproven(&self) -> bool {
+        self.fit.is_none() && self.missed.is_some()
+    }
+
     fn seems_wrong(&self) -> bool {
         self.fit.is_none() && self.missed.as_ref().is_some_and(|it| it.len() == MOST_MISSES)
     }
@@ -199,7 +204,7 @@ impl Cards {
         let Some(key) = changed else { return true };
         let Ok(fit) = key.fit(client).await else {
             let mut state = self.state();
-            return state.seems_wrong().then(|| *state = State::new(key)).is_some();
+            return state.is_unproven().then(|| *state = State::new(key)).is_some();
         };
         let is_as_good = fit.finds_every_card()
             || (fit == KeyFit::Outdated && key.covers(&self.key(), client).await == Ok(true));
