@@ -377,10 +377,12 @@ fn a_wait_gives_up_while_the_nodes_read_a_long_feed() {
     harness.run("wait --seconds 60 --lose-older-feed").exits(0);
     let file = fs::read_to_string(harness.local().file()).unwrap();
     fs::write(harness.path().join("slower.toml"), format!("copy_bytes_per_s = \"4KiB\"\n{file}")).unwrap();
-    eventually("the wait to give up", || {
+    let said = eventually("the wait to give up", || {
         let ran = harness.run("wait --cluster slower.toml --seconds 1").exits(1);
-        ran.stderr.contains("still reading their feed").then_some(())
+        ran.stderr.contains("still reading their feed").then_some(ran.stderr)
     });
+    let seconds = said.split_once("gave up after ").unwrap().1.split(' ').next().unwrap();
+    assert!(seconds.parse::<u32>().unwrap() >= 10, "{said}");
 }
 
 #[test]

@@ -35,7 +35,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, Debug, clap::Args)]
 pub struct Timeout {
-    /// Give up any one wait after this long [default: 900, but a node that reads its feed may finish that]
+    /// Give up any one wait after this long, but let nodes read their feed for at least 10 s [default: 900, but a node that reads its feed may finish that]
     #[arg(long)]
     seconds: Option<u32>,
 }
@@ -96,8 +96,9 @@ impl Timeout {
             if let Some(AdminError::OtherVersion { .. }) = obstacle.downcast_ref() {
                 return Err(obstacle);
             }
-            if started.elapsed().as_secs() >= self.seconds().into() {
-                return Err(obstacle).context(format!("gave up after {} s", self.seconds()));
+            let waited = started.elapsed().as_secs();
+            if waited >= self.seconds().into() {
+                return Err(obstacle).context(format!("gave up after {waited} s"));
             }
             thread::sleep(BETWEEN_LOOKS);
         }
