@@ -10,8 +10,8 @@ pub const BETWEEN_HEARTBEATS: Duration = Duration::from_millis(1_200);
 pub const BEATS_BETWEEN_TERMS: u8 = 3;
 /// An archiver that has committed nothing for this long loses its shards. A wrong guess costs only the work that was under way.
 pub const SILENCE: Duration = Duration::from_secs(5);
-/// An archiver that no shard has answered for this long falls silent, so that one which reaches the cluster takes over. A shard
-/// whose archive has stood still for as long is asked by every archiver.
+/// An archiver that no shard has answered for this long falls silent, so that one which reaches the cluster takes over. So does
+/// one whose call to the place has hung for as long. A shard whose archive has stood still for as long is asked by every archiver.
 pub const CUT_OFF: Duration = Duration::from_secs(3);
 /// How often an archiver reads the other archivers' commits.
 pub const BETWEEN_REFRESHES: Duration = Duration::from_millis(250);

@@ -2,6 +2,7 @@
 //! appear whole or not at all. A name may contain slashes.
 
 mod bucket;
+mod calls;
 mod faults;
 mod folder;
 mod transport;
@@ -10,15 +11,18 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 use std::{fmt, io};
 
 use bytes::Bytes;
 
 use bucket::Bucket;
+use calls::{Calls, UNKNOWN_BYTES};
 pub use faults::Faults;
 use folder::Folder;
 
 const CLAIM: &str = "claim";
+const WRITE: &str = "write to";
 
 /// Why a place could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -81,6 +85,7 @@ pub struct Tail {
 pub struct Place {
     name: String,
     kind: Kind,
+    calls: Arc<Calls>,
     faults: Option<Arc<dyn Faults>>,
 }
 
@@ -111,7 +116,7 @@ impl Place {
             }
             _ => return Err(PlaceError::UnknownScheme(name.into())),
         };
-        Ok(Self { name: name.into(), kind, faults: None })
+        Ok(Self { name: name.into(), kind, calls: Arc::default(), faults: None })
     }
 
     /// The same place, for a test that has its calls fail.
@@ -133,13 +138,13 @@ impl Place {
 
     /// Whether it has nothing in it, or does not exist.
     pub fn is_empty(&self) -> Result<bool> {
-        self.either("list", Folder::is_empty, Bucket::is_empty)
+        self.either("list", UNKNOWN_BYTES, Folder::is_empty, Bucket::is_empty)
     }
 
     /// A writer calls this first. It makes the folder, and clears away what killed writers had begun. Later writes fail if the folder
     /// has been moved or unmounted.
     pub fn begin_writing(&self) -> Result<()> {
-        self.either("use", Folder::begin_writing, async |_| Ok(()))
+        self.either("use", UNKNOWN_BYTES, Folder::begin_writing, async |_| Ok(()))
     }
 
     /// Fails unless [`create`](Self::create) leaves a taken name alone, which some stores do not. It tries that on a file of its own under `prefix`.
@@ -163,7 +168,8 @@ impl Place {
     /// read back when this returns.
     pub fn create(&self, name: &str, bytes: &Bytes) -> Result<Creation> {
         self.either(
-            "write to",
+            WRITE,
+            bytes.len() as u64,
             |folder| folder.create(name, bytes),
             async |bucket| bucket.create(name, bytes).await,
         )
@@ -180,7 +186,8 @@ impl Place {
     /// Makes or replaces a file, durably.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.either(
-            "write to",
+            WRITE,
+            bytes.len() as u64,
             |folder| folder.write(name, bytes),
             async |bucket| bucket.write(name, bytes).await,
         )
@@ -197,6 +204,7 @@ impl Place {
     pub fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
         self.either(
             "read from",
+            most.min(UNKNOWN_BYTES),
             |folder| folder.read_within(name, most),
             async |bucket| bucket.read_within(name, most).await,
         )
@@ -206,6 +214,7 @@ impl Place {
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
         self.either(
             "read from",
+            length.unwrap_or(UNKNOWN_BYTES),
             |folder| folder.read_tail(name, length),
             async |bucket| bucket.read_tail(name, length).await,
         )
@@ -220,6 +229,7 @@ impl Place {
     ) -> Result<Option<Vec<Bytes>>> {
         self.either(
             "read from",
+            ranges.iter().map(|it| it.end.saturating_sub(it.start)).fold(0, u64::saturating_add),
             |folder| folder.read_ranges(name, version, ranges),
             async |bucket| bucket.read_ranges(name, version, ranges).await,
         )
@@ -234,6 +244,7 @@ impl Place {
     pub fn list_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
         let mut names = self.either(
             "list",
+            UNKNOWN_BYTES,
             |folder| folder.list(prefix),
             async |bucket| bucket.list(prefix, after).await,
         )?;
@@ -250,12 +261,18 @@ impl Place {
 
     /// Removes a file, if there is one.
     pub fn remove(&self, name: &str) -> Result<()> {
-        self.either("delete from", |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
+        self.either("delete from", 0, |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
+    }
+
+    /// The age of the oldest call that began `since` then and hangs, or zero. A call that only has a slow link or many bytes does not hang.
+    pub fn longest_hang(&self, since: Instant) -> Duration {
+        self.calls.longest_hang(since, Instant::now())
     }
 
     fn either<T: Send>(
         &self,
         action: &'static str,
+        bytes: u64,
         in_folder: impl FnOnce(&Folder) -> io::Result<T>,
         in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T> + Send,
     ) -> Result<T> {
@@ -264,6 +281,7 @@ impl Place {
             false => Ok(()),
         };
         pass()?;
+        let call = self.calls.begin(bytes, Instant::now());
         let done = match &self.kind {
             Kind::Folder(folder) => {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
@@ -272,6 +290,7 @@ impl Place {
                 bucket.persist(in_bucket).map_err(|error| bucket::failed(&self.name, action)(error.into()))
             }
         };
+        self.calls.end(call, action == WRITE && done.is_ok(), Instant::now());
         pass().and(done)
     }
 }

@@ -173,7 +173,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
 
     /// Returns `Ok` when it is time to stop.
     fn serve_term(&self, watch: &mut Watch) -> Result<()> {
-        let (ending, manifest) = (Ending::default(), self.writer.head());
+        let (ending, manifest, began) = (Ending::default(), self.writer.head(), Instant::now());
         let rank = self.writer.rank_in(&manifest).ok_or(ArchiveError::Overtaken)?;
         let work = &Work { writer: &self.writer, manifest, is_cancelled: &ending.0.clone() };
         let shards: Vec<_> = work.manifest.shards_of(rank).collect();
@@ -212,7 +212,7 @@ impl<F: Fn() -> bool> Follower<'_, F> {
         let uncommitted = &AtomicUsize::new(0);
         thread::scope(|scope| {
             let _endings = (ending, keeper_ending);
-            scope.spawn(move || fail(work.watch(watch, contact)));
+            scope.spawn(move || fail(work.watch(watch, contact, began)));
             if rank == 0 {
                 scope.spawn(move || fail(keeper.keep()));
                 scope.spawn(move || work.writer.keep_coverage(keeper.is_cancelled).map_err(fail));

@@ -93,12 +93,14 @@ impl Watch {
 
 impl Work<'_> {
     /// Reads the others' commits, and replaces the archivers that are silent, until the term ends. Returns why that was.
-    pub fn watch(&self, watch: &mut Watch, contact: &Contact) -> ArchiveError {
+    ///
+    /// A call that hangs holds up a part of the term's work, so this archiver falls silent. One from before the term `began` holds up nothing.
+    pub fn watch(&self, watch: &mut Watch, contact: &Contact, began: Instant) -> ArchiveError {
         let (writer, mut refreshed_at) = (self.writer, Instant::now());
         let mut step = || {
             thread::sleep(BETWEEN_LOOKS);
             contact.beats_left.store(BEATS_BETWEEN_TERMS, Ordering::Relaxed);
-            let is_cut_off = contact.is_cut_off();
+            let is_cut_off = contact.is_cut_off() || writer.place.longest_hang(began) >= CUT_OFF;
             writer.is_cut_off.store(is_cut_off, Ordering::Relaxed);
             if refreshed_at.elapsed() < BETWEEN_REFRESHES {
                 return self.next().map(drop);

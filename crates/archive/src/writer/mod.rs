@@ -75,7 +75,7 @@ pub struct Writer {
     /// The latest manifest that it knows of.
     head: Mutex<Arc<Manifest>>,
     rounds: Rounds,
-    /// Whether it is an archiver that no shard answers.
+    /// Whether it is an archiver that no shard answers, or whose call to the place hangs.
     is_cut_off: AtomicBool,
     /// Private files that a commit of its own has ceased to list, and since when.
     superseded: Mutex<VecDeque<(Instant, String)>>,
