@@ -117,6 +117,8 @@ pub struct Timing {
     pub rest: Duration,
     /// It reads the configuration this often (5 s, and longer from 32 shards on), in case all the replicas that it knows of have been replaced.
     pub rest_between_reads: Duration,
+    /// A path that has passed its [trial](crate::transport::Trial) is tried again after this long (1 s, and longer from 32 shards on).
+    pub between_trials: Duration,
     /// The least time between two requests to an arbiter that does not reply (10 ms).
     pub arbiter_retry: Duration,
     /// A replica wants a successor for this long after it was last asked to (15 s).
@@ -238,6 +240,7 @@ impl Timing {
             fence: millis(6_000),
             rest,
             rest_between_reads: millis(5_000) * settings.idle_call_spacing(),
+            between_trials: millis(1_000) * settings.idle_call_spacing(),
             arbiter_retry: slot * 10,
             successor: millis(15_000),
             greeting: rest * 5,

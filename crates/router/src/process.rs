@@ -92,7 +92,10 @@ impl Process {
     /// hears from it who sends most. `in_use` is the cluster's version, if the driver has learned that.
     pub fn inform(&mut self, controller: &mut Controller, in_use: Option<Version>) {
         let of_shard = self.replica().and_then(Node::configuration).map(|it| it.version);
-        in_use.max(of_shard).into_iter().for_each(|version| controller.learn_version(version));
+        if let Some(version) = in_use.max(of_shard) {
+            controller.learn_version(version);
+            self.forwarder.learn_version(version);
+        }
         // Every process has a router, whether or not gateways are meant to use it.
         let Grid { routers, spares, .. } = self.config.grid;
         let routers = self.config.grid.size() + usize::from(routers) + usize::from(spares);

@@ -307,6 +307,10 @@ pub enum Bug {
     FloodLink,
     /// A sender whose retransmissions keep being lost does not pad its heartbeats.
     NoPathProbe,
+    /// An idle path counts as working as long as heartbeats come over it.
+    UntriedPathCounts,
+    /// A node blames its own path by the number of peers that miss it, even if they are all on one machine.
+    BlameCountsEveryPeer,
     /// A path that once lost long datagrams counts as broken for ever.
     PathVerdictNeverLapses,
     /// A sequencer queues more than it can frame in a second.

@@ -42,6 +42,12 @@ pub enum Verdict {
     Good,
 }
 
+impl Verdict {
+    /// What a resting witness says until its [trials](crate::transport::Trial) of the path have passed. It has no clean periods, so
+    /// its own record never gives this verdict.
+    pub(crate) const UNTRIED: Self = Self::Poor;
+}
+
 /// The record of the path from one peer.
 #[derive(Default)]
 pub struct PathHealth {

@@ -46,6 +46,8 @@ struct Peer {
     path: PathHealth,
     /// What it makes of the path from this node.
     its_verdict: Verdict,
+    /// Whether its trials of the path to this node had passed when it last rested.
+    has_tried_path: bool,
 }
 
 impl Peer {
@@ -149,6 +151,11 @@ impl Peers {
         self.alive.filter(|node| verdicts.contains(&self.verdict_on(node).min(self.peers[&node].its_verdict)))
     }
 
+    /// Whether `node` is alive, and has not said that a [trial](crate::transport::Trial) of its path to this node has yet to pass.
+    pub fn has_tried_path(&self, node: ReplicaId) -> bool {
+        self.peer(node).is_some_and(|peer| peer.has_tried_path)
+    }
+
     /// Stops hearing all but `nodes`.
     pub fn keep_only(&mut self, nodes: ReplicaSet) {
         self.alive = self.alive & nodes;
@@ -195,6 +202,7 @@ impl Peers {
             clock: PeerClock::UNKNOWN,
             path: PathHealth::default(),
             its_verdict: Verdict::default(),
+            has_tried_path: true,
         });
         let is_heard = self.alive.contains(from)
             || (header.heartbeat.is_some() && header.number > peer.newest_heartbeat);
@@ -221,6 +229,12 @@ impl Peers {
         if let Some(heartbeat) = heartbeat {
             peer.newest_heartbeat = header.number;
             peer.its_verdict = heartbeat.verdict;
+            if heartbeat.report.is_resting {
+                peer.has_tried_path = heartbeat.verdict != Verdict::UNTRIED;
+                if !peer.has_tried_path {
+                    peer.its_verdict = Verdict::default();
+                }
+            }
             peer.heard =
                 Heard { incarnation: header.incarnation, epoch: header.epoch, report: heartbeat.report };
         }

@@ -1,14 +1,17 @@
 //! Frames to and from the shard's other replicas and its witnesses.
 
+use std::collections::BTreeSet;
+
+use types::planted::Bug;
 use types::{Configuration, Malformed, NodeId, ReplicaId, ReplicaSet, Slot};
 
 use super::Node;
 use crate::transport::datagram::{
-    Clocks, FrameHeader, HEARTBEAT_OVERHEAD, Header, Heartbeat, PIECE_OVERHEAD,
+    Clocks, FrameHeader, HEARTBEAT_OVERHEAD, Header, Heartbeat, PIECE_OVERHEAD, Verdict,
 };
 use crate::transport::link::Link;
 use crate::transport::{MIN_DATAGRAM_BYTES, peer_window};
-use crate::{Event, Now};
+use crate::{Event, Heard, Now};
 
 impl Node {
     /// Takes a datagram of a frame, which `from` is known to have sent. One that is malformed changes nothing.
@@ -52,9 +55,13 @@ impl Node {
         }
         let as_member = self.peers.report(from, self.epoch()).filter(|it| it.standing.is_member());
         let earlier = as_member.and_then(|report| report.checkpoint);
+        let is_known = self.peers.heard(from).is_some_and(|it| it.incarnation == header.incarnation);
         let is_newest = self.peers.handle_header(&mut self.cx, from, &header);
         if let Some(heartbeat) = header.heartbeat.as_ref().filter(|_| is_newest) {
-            self.paths.handle_receipt(from, heartbeat.newest_heartbeat);
+            if !is_known {
+                self.paths.forget_trials(from);
+            }
+            self.follow_path(from, heartbeat);
             let (epoch, own) = (self.epoch(), self.clock_reading(now));
             self.peers.handle_clocks(&self.cx, now, own, epoch, (from, &heartbeat.clocks));
             if heartbeat.report.is_resting && !self.peers.is_resting {
@@ -86,6 +93,53 @@ impl Node {
         Ok(())
     }
 
+    /// Takes what the newest heartbeat says of the path to its sender.
+    fn follow_path(&mut self, from: ReplicaId, heartbeat: &Heartbeat) {
+        let had_passed = self.paths.carries_long_datagrams(from);
+        self.paths.handle_receipt(from, heartbeat.newest_heartbeat);
+        if self.peers.is_resting && !from.is_witness() {
+            self.paths.try_call(&mut self.cx, from);
+            // A standby does not count until its first trials have passed, so those do not wait for its next heartbeat.
+            let has_just_passed = self.paths.carries_long_datagrams(from) && !had_passed;
+            if has_just_passed || (heartbeat.is_padded && self.paths.is_untried(from)) {
+                self.paths.due = self.paths.due.with(from);
+            }
+        }
+    }
+
+    /// Whether the path between this replica and `standby` has been shown to carry all that a witness needs. Two witnesses
+    /// send each other only short datagrams.
+    pub(super) fn has_working_path_to(&self, standby: ReplicaId) -> bool {
+        if self.cx.is_witness() || Bug::UntriedPathCounts.is_planted() {
+            return true;
+        }
+        self.paths.carries_long_datagrams(standby)
+            && self.peers.has_tried_path(standby)
+            && self.peers.heard(standby).is_some_and(|it| it.report.hears.contains(self.cx.me()))
+    }
+
+    /// Whether its long datagrams fail to reach most of the machines that it hears. A bad machine counts once, however many of the
+    /// shard's replicas and witnesses it has, and a path within this node's own machine shows nothing.
+    pub(super) fn is_bad_end_of_paths(&self) -> bool {
+        let is_out_of_reach = |node| {
+            // One that no router's long datagrams reach either is itself the bad end.
+            let is_partitioned_one_way = |heard: &Heard| {
+                !heard.report.hears.contains(self.cx.me()) && !heard.report.may_be_unreachable
+            };
+            self.paths.is_doubted(node) && self.peers.heard(node).is_some_and(is_partitioned_one_way)
+        };
+        let awake = self.peers.awake();
+        let unreached = awake.filter(is_out_of_reach);
+        if unreached.is_empty() || Bug::BlameCountsEveryPeer.is_planted() {
+            return 2 * unreached.len() > awake.len();
+        }
+        let machines = |nodes: ReplicaSet| -> BTreeSet<_> {
+            nodes.iter().filter_map(|it| Some(self.peers.heard(it)?.report.place.machine)).collect()
+        };
+        let (unreached, own) = (machines(unreached), self.cx.config.place.machine);
+        unreached.len() > machines(awake).difference(&unreached).filter(|&&it| it != own).count()
+    }
+
     /// Makes a frame due at once on each link with an urgent message. A path in doubt carries nothing but padding anyway.
     pub(super) fn send_urgent(&mut self) {
         let urgent_messages =
@@ -97,15 +151,22 @@ impl Node {
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
         if self.is_mute {
-            self.paths.due = ReplicaSet::EMPTY;
+            (self.paths.due, self.paths.probe_due) = (ReplicaSet::EMPTY, None);
         }
-        let Some(to) = self.paths.due.iter().next().filter(|_| !self.cx.stopped) else {
+        let probed = self.paths.probe_due.take();
+        let Some(to) = probed.or(self.paths.due.iter().next()).filter(|_| !self.cx.stopped) else {
             return self.poll_router_datagram(now, out);
         };
-        if self.paths.is_doubted(to) && self.peers.alive().contains(to) {
+        if probed.is_some() || (self.paths.is_doubted(to) && self.peers.alive().contains(to)) {
             self.write_padding(now, to, out);
         } else {
             self.write_piece(now, to, out);
+        }
+        if to.is_witness() != self.cx.is_witness()
+            && self.peers.alive().contains(to)
+            && self.link(to).is_none()
+        {
+            self.paths.try_datagram(&self.cx, to);
         }
         self.cx.counters.datagrams_sent += 1;
         self.cx.counters.datagram_bytes_sent += out.len() as u64;
@@ -168,7 +229,9 @@ impl Node {
         .with_steady_time(self.steady.time().filter(|_| self.is_member()))
         .with_time_seen(self.cx.incarnation, self.time_seen_for(to));
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
-        let verdict = self.peers.verdict_on(to);
+        let is_untried =
+            self.peers.is_resting && !(self.paths.carries_long_datagrams(to) && self.paths.carries_calls(to));
+        let verdict = if is_untried { Verdict::UNTRIED } else { self.peers.verdict_on(to) };
         Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false, verdict }
     }
 

@@ -9,7 +9,7 @@ use crate::membership::failure_detector::Evidence;
 use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, SomeMembers, Standing, Verdict};
-use crate::{Event, Heard, Now, Progress, Stage, State, Status, Unhealthy};
+use crate::{Event, Now, Progress, Stage, State, Status, Unhealthy};
 
 impl Node {
     pub(super) fn joiner_standing(&self, copy: &LocalCopy, catch_up: &CatchUp) -> Standing {
@@ -139,19 +139,13 @@ impl Node {
         let (cx, is_open) = (&self.cx, matches!(self.shard_state, ShardState::Loaded(_, Role::Open(_))));
         let disk_is_hung =
             cx.disk_is_stuck() || self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_hung(cx));
-        let is_out_of_reach = |node| {
-            // One that no router's long datagrams reach either is itself the bad end.
-            let is_partitioned_one_way =
-                |heard: &Heard| !heard.report.hears.contains(cx.me()) && !heard.report.may_be_unreachable;
-            self.paths.is_doubted(node) && self.peers.heard(node).is_some_and(is_partitioned_one_way)
-        };
         if disk_is_hung || cx.ledger_is_hung() {
             Some(Unhealthy::Disk)
         } else if self.is_held_by_unsaved_entries() {
             Some(Unhealthy::Unsaved)
         } else if self.shard_state.copy().and_then(LocalCopy::witness).is_some_and(Witness::is_full) {
             Some(Unhealthy::Full)
-        } else if 2 * self.peers.awake().filter(is_out_of_reach).len() > self.peers.awake().len() {
+        } else if self.is_bad_end_of_paths() {
             Some(Unhealthy::Path)
         } else if self.peers.own_clock_is_skewed() {
             Some(Unhealthy::Clock)
@@ -256,7 +250,8 @@ impl Node {
             overdue: processes(self.reconfiguration.overdue().replicas()),
             min_copies: self.configuration.as_ref().map_or(cx.config.settings, |it| it.settings).min_copies,
             is_whole: self.configuration.as_ref().is_some_and(Configuration::is_whole),
-            standbys: processes(self.standbys(|_| true)) - processes(members),
+            standbys: processes(self.standbys(|_| true).filter(|it| self.has_working_path_to(it)))
+                - processes(members),
             spares_with_room: processes(self.standbys(|it| it.can_replace)) - processes(cx.replicas()),
             reason: self
                 .configuration

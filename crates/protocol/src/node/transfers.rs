@@ -66,6 +66,7 @@ impl Node {
     /// Takes the reply to an [`Action::Call`], or `None` if the call failed.
     pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<TransferReply>) {
         self.observe(now);
+        self.paths.handle_reply(call, reply.is_some());
         self.handle_reply_for_feed(call, reply.as_ref());
         match &mut self.shard_state {
             ShardState::Empty(rebuild) => rebuild.handle_reply(&mut self.cx, call, reply),

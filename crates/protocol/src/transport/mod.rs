@@ -8,10 +8,12 @@ pub(crate) mod paths;
 pub(crate) mod routers;
 pub mod session;
 mod split_news;
+mod trial;
 
 pub use link::Message;
 pub use pace::{SessionPace, batches_for_a_replica};
 pub use split_news::SplitNews;
+pub use trial::Trial;
 
 /// What the smallest `mtu` leaves for a datagram. The longest header fits in it.
 pub const MIN_DATAGRAM_BYTES: usize = 544;

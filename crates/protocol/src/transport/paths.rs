@@ -4,17 +4,34 @@
 //! never arrive, and the link alone cannot show which of its ends is at fault. So a node whose retransmissions keep
 //! being lost doubts all its paths: it pads every heartbeat to full size until the receiver says that it got one. A bad
 //! sender thus falls silent, a bad receiver hears nobody, and the ordinary failure detector handles both.
+//!
+//! Between a replica and a standby there is no link to show that. So each end [tries](super::Trial) the path with a *probe*, a padded
+//! heartbeat after an ordinary one, and the standby also makes a call. The receipt says which of the two heartbeats was the last to arrive.
 
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{ReplicaId, ReplicaSet};
+use types::{Epoch, ReplicaId, ReplicaSet, Slot};
+
+use super::trial::{MOST_LOSSES, Trial};
+use crate::context::Context;
+use crate::{CallId, TransferRequest};
 
 #[derive(Clone, Copy, Default)]
 struct Path {
     sent: u64,
     /// The number of the first padded datagram, until the receiver has seen one.
     doubted_from: Option<u64>,
+    trials: Trials,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Trials {
+    datagrams: Trial,
+    /// The number of the probe that awaits its receipt, and whether the heartbeat before it has had one.
+    probe: Option<(u64, bool)>,
+    calls: Trial,
+    call: Option<CallId>,
 }
 
 #[derive(Default)]
@@ -22,6 +39,8 @@ pub struct Paths {
     paths: BTreeMap<ReplicaId, Path>,
     /// The nodes that are due a frame.
     pub due: ReplicaSet,
+    /// The node that is due a probe, before any other datagram.
+    pub probe_due: Option<ReplicaId>,
 }
 
 impl Paths {
@@ -45,5 +64,66 @@ impl Paths {
         let (path, may_lapse) =
             (self.paths.entry(node).or_default(), !Bug::PathVerdictNeverLapses.is_planted());
         path.doubted_from.take_if(|first| may_lapse && (*first..=path.sent).contains(&newest_heartbeat));
+        let Trials { datagrams, probe, .. } = &mut path.trials;
+        match probe.take() {
+            Some((number, _)) if newest_heartbeat < number => {
+                *probe = Some((number, newest_heartbeat == number - 1))
+            }
+            Some((number, _)) if newest_heartbeat == number => datagrams.pass(),
+            Some((_, true)) => datagrams.lose(1),
+            // A receipt that skips both heartbeats says nothing.
+            _ => {}
+        }
+    }
+
+    /// Has a probe follow the frame that `node` has just been sent, if it is time for one.
+    pub fn try_datagram(&mut self, cx: &Context, node: ReplicaId) {
+        let Path { sent, trials, .. } = self.paths.entry(node).or_default();
+        if trials.probe.is_none() && trials.datagrams.begin(cx.awake, &cx.timing) {
+            (trials.probe, self.probe_due) = (Some((*sent + 1, false)), Some(node));
+        }
+    }
+
+    /// Calls `node`, if it is time to. It asks for an epoch that nobody is in, so the reply costs nothing.
+    pub fn try_call(&mut self, cx: &mut Context, node: ReplicaId) {
+        let trials = &mut self.paths.entry(node).or_default().trials;
+        if trials.call.is_none() && trials.calls.begin(cx.awake, &cx.timing) {
+            let request = TransferRequest::Entries { epoch: Epoch(u64::MAX), has: Slot(0), after: Slot(0) };
+            trials.call = Some(cx.call(node, request));
+        }
+    }
+
+    /// Takes the end of any call.
+    pub fn handle_reply(&mut self, call: CallId, has_reply: bool) {
+        let mut all = self.paths.iter_mut().map(|(&node, path)| (node, &mut path.trials));
+        let Some((node, trials)) = all.find(|(_, it)| it.call == Some(call)) else { return };
+        trials.call = None;
+        if !has_reply {
+            // A stream makes up for losses by itself. But the first call may have gone to one that had been closed.
+            return trials.calls.lose(MOST_LOSSES / 2);
+        }
+        if !trials.calls.has_passed() {
+            self.due = self.due.with(node);
+        }
+        trials.calls.pass();
+    }
+
+    /// What was shown before a silence or a restart no longer counts.
+    pub fn forget_trials(&mut self, node: ReplicaId) {
+        self.paths.entry(node).or_default().trials = Trials::default();
+    }
+
+    pub fn is_untried(&self, node: ReplicaId) -> bool {
+        self.paths
+            .get(&node)
+            .is_none_or(|it| !it.trials.datagrams.is_open() && !it.trials.datagrams.has_passed())
+    }
+
+    pub fn carries_long_datagrams(&self, node: ReplicaId) -> bool {
+        self.paths.get(&node).is_some_and(|path| path.trials.datagrams.has_passed())
+    }
+
+    pub fn carries_calls(&self, node: ReplicaId) -> bool {
+        self.paths.get(&node).is_some_and(|path| path.trials.calls.has_passed())
     }
 }

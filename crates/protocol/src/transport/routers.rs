@@ -149,6 +149,9 @@ impl Routers {
         if session.newest_receipt() > receipt && !is_peer {
             self.reached_at = Some(cx.awake);
         }
+        if header.is_padded() {
+            session.pad_next();
+        }
         if header.is_padded() && !is_peer {
             self.padding_heard_at = Some(cx.awake);
         }

@@ -100,7 +100,7 @@ pub struct SessionHeartbeat {
 }
 
 /// A replica that misses a member has its routers show whether their longest datagrams reach it. If they do not, the fault
-/// is at its own end.
+/// is at its own end. A router also [tries](super::Trial) the path unasked, so a replica returns a padded datagram for each that it gets.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Padding {
     /// No test.
@@ -275,7 +275,7 @@ impl Session {
             } else {
                 self.owed = self.owed.max(heartbeat.wait);
             }
-            self.owes_padding = heartbeat.padding == Padding::Wanted;
+            self.owes_padding |= heartbeat.padding == Padding::Wanted;
             self.handle_clocks(now, &heartbeat.clocks);
             self.link.handle_state(now.monotonic, header.number, &heartbeat.link)?;
         }
@@ -335,6 +335,11 @@ impl Session {
         self.heartbeats_due = self.heartbeats_due.max(1);
     }
 
+    /// Has a padded datagram go before the next that is due.
+    pub fn pad_next(&mut self) {
+        self.owes_padding = true;
+    }
+
     /// How much of what was sent is not known to have arrived.
     pub fn unreceived_bytes(&self) -> usize {
         self.link.unreceived_bytes()
@@ -359,7 +364,7 @@ impl Session {
     /// Replaces `out` with the next datagram, of at most `size` bytes.
     pub fn write(&mut self, now: Now, side: Side, size: usize, out: &mut Vec<u8>) {
         self.datagrams_sent += 1;
-        if matches!(side, Side::Router(..)) && std::mem::take(&mut self.owes_padding) {
+        if std::mem::take(&mut self.owes_padding) {
             return self.write_padding(now, side, size, out);
         }
         let piece = self.link.next_piece(now.monotonic, self.datagrams_sent, size - PIECE_OVERHEAD);
@@ -368,24 +373,23 @@ impl Session {
         let is_last = has_space_for_heartbeat && !self.link.has_more_to_send();
         self.heartbeats_due = self.heartbeats_due.max(1) - u32::from(is_last);
         let heartbeat = is_last.then(|| self.heartbeat(now, side));
-        let header = self.header(piece.range.start, heartbeat);
-        let header = match side {
-            Side::Router(..) => Header::ToReplica(header),
-            Side::Replica(..) => Header::ToRouter(header),
-        };
-        header.encode(self.link.bytes_of(&piece), out);
+        self.header(side, piece.range.start, heartbeat).encode(self.link.bytes_of(&piece), out);
     }
 
     /// It goes before what is due, and not in its place, so that the session goes on if it is lost.
     fn write_padding(&mut self, now: Now, side: Side, size: usize, out: &mut Vec<u8>) {
         let heartbeat = SessionHeartbeat { padding: Padding::Present, ..self.heartbeat(now, side) };
         let size = size.min(self.window).max(MIN_DATAGRAM_BYTES);
-        Header::ToReplica(self.header(0, Some(heartbeat))).encode_padded(size, out);
+        self.header(side, 0, Some(heartbeat)).encode_padded(size, out);
     }
 
-    fn header(&self, offset: u64, heartbeat: Option<SessionHeartbeat>) -> SessionHeader {
+    fn header(&self, side: Side, offset: u64, heartbeat: Option<SessionHeartbeat>) -> Header {
         let Self { shard, dial, id: session, datagrams_sent: number, .. } = *self;
-        SessionHeader { shard, dial, session, number, offset, heartbeat }
+        let header = SessionHeader { shard, dial, session, number, offset, heartbeat };
+        match side {
+            Side::Router(..) => Header::ToReplica(header),
+            Side::Replica(..) => Header::ToRouter(header),
+        }
     }
 
     fn heartbeat(&mut self, now: Now, side: Side) -> SessionHeartbeat {

@@ -175,12 +175,18 @@ impl Route {
         self.targets.iter().filter(|target| target.is_late(cx) && target.is_serving(cx)).count()
     }
 
-    /// The members that have long failed to reply, or that its cluster file lacks. A node's own replica speaks for its peers.
+    /// The members that have long failed to reply or to return long datagrams, or that its cluster file lacks. A node's own replica speaks for its peers.
     pub fn unheard_members(&self, cx: &Context) -> NodeSet {
         if self.choice(cx).is_some_and(|index| self.targets[index].is_local()) {
             return NodeSet::EMPTY;
         }
-        let heard = self.targets.iter().filter(|it| !it.is_long_silent(cx)).map(|it| it.id).collect();
+        let has_failed = |it: &Target| it.trial.has_failed() && !Bug::UntriedPathCounts.is_planted();
+        let heard = self
+            .targets
+            .iter()
+            .filter(|it| !it.is_long_silent(cx) && !has_failed(it))
+            .map(|it| it.id)
+            .collect();
         cx.config.grid.nodes_of(self.shard, self.members.replicas() - heard)
     }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use protocol::clock::Vote;
 use protocol::transport::session::{Session, SessionHeader, ShardView, Side, Wait};
-use protocol::transport::{MIN_DATAGRAM_BYTES, Message, SplitNews, session_window};
+use protocol::transport::{MIN_DATAGRAM_BYTES, Message, SplitNews, Trial, session_window};
 use protocol::{Now, Reply};
 use types::planted::Bug;
 use types::{Malformed, Moment, NodeId, ReplicaId, ShardId, TopSenders, tagged};
@@ -43,6 +43,10 @@ pub struct Target {
     pub avoided_until: Moment,
     /// Until then the path to it is taken to lose long datagrams.
     pub broken_until: Moment,
+    /// Whether long datagrams get there and back.
+    pub trial: Trial,
+    /// When its last attempt began.
+    tried_at: Moment,
 }
 
 impl Target {
@@ -64,6 +68,8 @@ impl Target {
             usable_at: cx.awake,
             avoided_until: cx.awake,
             broken_until: cx.awake,
+            trial: Trial::default(),
+            tried_at: cx.awake,
         }
     }
 
@@ -163,6 +169,9 @@ impl Target {
         });
         if let Some(view) = heartbeat.map_err(SessionEnd::Broken)?.and_then(|heartbeat| heartbeat.view) {
             self.view = view;
+        }
+        if header.is_padded() {
+            self.trial.pass();
         }
         // A replica that no longer hears the router goes on sending, as its last replies were never acknowledged.
         if session.newest_receipt() > receipt || Bug::AnyDatagramIsAReply.is_planted() {
@@ -272,6 +281,15 @@ impl Target {
         let Some(session) = self.session.as_mut().filter(|session| session.has_output()) else {
             return false;
         };
+        // An attempt is lost only if the replica has replied since, and has had the time to return it.
+        if cx.tries_paths && self.heard_at > self.tried_at + session.delay().unwrap_or_default() * 2 {
+            let is_lost = self.trial.is_open();
+            if self.trial.begin(cx.awake, &cx.timing) {
+                self.trial.lose(is_lost.into());
+                self.tried_at = cx.awake;
+                session.pad_next();
+            }
+        }
         session.write(
             now,
             Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait), self.top_senders),

@@ -47,7 +47,11 @@ impl World {
                 .iter()
                 .filter_map(|it| Some((it, self.status(it)?.standbys)))
                 .collect(),
-            unheard: Default::default(),
+            unheard: (grid.router_ids().iter())
+                .filter_map(|it| Some((it, &self.hosts[it].process.as_ref()?.core)))
+                .filter(|(_, core)| core.is_serving())
+                .map(|(it, core)| (it, core.forwarder().status().unheard_replicas))
+                .collect(),
             voters: Voters::default(),
         };
         weigh(&outlook, Change::Drain(leaving))

@@ -1,5 +1,8 @@
 //! The check before a change. [`protocol::change::weigh`] decides, and this asks the cluster and words the refusal.
 
+use std::thread;
+use std::time::{Duration, Instant};
+
 use anyhow::anyhow;
 use arbiter::VoterState;
 use config::{Cluster, voter_name};
@@ -12,8 +15,26 @@ use super::drain::read_configurations;
 use crate::cluster_file::names;
 use crate::survey::survey;
 
+/// A spare that has just begun to stand by counts once its paths have been tried, which is given this long.
+const TIME_FOR_TRIALS: Duration = Duration::from_secs(1);
+
 /// Fails if `change` would stop a shard, or leave it less able to fail over. Returns the members among those that leave.
 pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<NodeSet> {
+    let started = Instant::now();
+    loop {
+        let (outlook, touched, members) = look(cluster, change)?;
+        match weigh(&outlook, change) {
+            Ok(()) => return Ok(members & touched),
+            Err(Harm::TooFewCopies { .. }) if started.elapsed() < TIME_FOR_TRIALS => {
+                thread::sleep(TIME_FOR_TRIALS / 4)
+            }
+            Err(harm) => return Err(explain(cluster, touched, harm)),
+        }
+    }
+}
+
+/// Also returns the processes that leave, and the members of their shards.
+fn look(cluster: &Cluster, change: Change) -> anyhow::Result<(Outlook, NodeSet, NodeSet)> {
     let grid = cluster.grid;
     let (touched, stops_voter) = match change {
         Change::Drain(leaving) | Change::RemoveReplicaSet(leaving) => (leaving, false),
@@ -53,8 +74,7 @@ pub fn expect_harmless(cluster: &Cluster, change: Change) -> anyhow::Result<Node
             .collect(),
         voters: voters_of(cluster, callers, stops_voter)?,
     };
-    weigh(&outlook, change).map_err(|harm| explain(cluster, touched, harm))?;
-    Ok(members & touched)
+    Ok((outlook, touched, members))
 }
 
 /// `callers` are the processes whose reach matters.
