@@ -30,6 +30,18 @@ A later set has the fixes of clocks, long purchases and routers too.
 | `33a85660` | 6.19 | 13.83 | 17.96 | 50.96 | 11.29 | 0 | 0.25 |
 | `5a126ec3` | 7.08 | 22.15 | 33.16 | 47.75 | 11.65 | 0 | 1.05 |
 
+The next set tries [a second commit for every answer](../bugs/replays-and-the-feed-go-unchecked.md). Its build is `489658c5` with that change, so it also has the growing batches of `9453b421` and the quota of `93f54fd6`.
+The host took much of the cores away from release 0.3, so the quiet runs above are the better comparison: the median rises from about 7 ms to 8.3 or more. In the run that refused 3 million requests, one sync took 590 ms. That was not traced further.
+
+| Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `33a85660` | 135.27 | missed | missed | missed | 8.59 | 11,815,445 | 162.66 |
+| Second commit | 10.16 | 21.63 | 28.31 | 49.72 | 11.25 | 0 | 6.78 |
+| `33a85660` | 10.88 | 154.14 | 217.06 | missed | 10.95 | 5,153 | 40.16 |
+| Second commit | 8.65 | missed | missed | missed | 10.04 | 3,008,370 | 2.23 |
+| `33a85660` | 7.60 | 23.20 | 50.33 | 75.25 | 10.99 | 0 | 9.74 |
+| Second commit | 8.29 | 16.71 | 23.33 | 34.39 | 10.49 | 0 | 0.29 |
+
 An earlier set had 20 million accounts and 20 s, just after the check of results had been added. The host took much of the cores away in one run of each build, and both then refused requests.
 
 | Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
