@@ -325,6 +325,20 @@ tests:
         values: 1x80
       - series: clockwork_voter_quorum{job="clockwork", instance="v0"}
         values: 3x80
+      - series: clockwork_voter_chains{job="clockwork", instance="v0"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="v1"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="v2"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="v3"}
+        values: 2x80
+      - series: clockwork_voter_chains{job="clockwork", instance="v4"}
+        values: 2x80
+      - series: clockwork_voter_chains_named{job="clockwork", instance="v4"}
+        values: 0x80
+      - series: clockwork_site_info{job="clockwork", instance="v4", site="west", role="voter"}
+        values: 1x80
       - series: clockwork_site_info{job="clockwork", instance="v0", site="east", role="voter"}
         values: 1x80
       - series: clockwork_site_info{job="clockwork", instance="v1", site="west", role="voter"}
@@ -747,6 +761,23 @@ tests:
             exp_annotations:
               summary: "The disk of a is over 90% full"
               runbook: docs/operating/runbook.md#clockworkdiskfilling
+
+  - name: fires for an hour for corruption that was found before the first scrape
+    interval: 1m
+    input_series:
+      - series: clockwork_corruption_found_total{job="clockwork", instance="a"}
+        values: 1x80
+      - series: clockwork_uptime_seconds{job="clockwork", instance="a"}
+        values: 5+60x80
+    alert_rule_test:
+      - { alertname: ClockworkCorruptionFound, eval_time: 61m, exp_alerts: [] }
+      - alertname: ClockworkCorruptionFound
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a found corruption on its disk"
+              runbook: docs/operating/runbook.md#clockworkcorruptionfound
 
   - name: fires when corruption is found, but not for corruption of long ago
     interval: 15s

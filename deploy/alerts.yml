@@ -21,6 +21,9 @@ groups:
               )
           ) and on (job, instance) up
 
+      - record: clockwork:serving_voter
+        expr: clockwork_voter_chains unless clockwork_voter_chains_named < clockwork_voter_chains
+
       - alert: ClockworkNotServing
         # A job that has had only voters, edges or archivers is no cluster, whatever its name.
         expr: |
@@ -102,8 +105,9 @@ groups:
           runbook: docs/operating/runbook.md#clockworkarbiterdown
 
       - alert: ClockworkVotersFew
+        # A voter that is cut off, or that some record does not name, is as good as down.
         expr: |
-          count by (job) (clockwork:role{role="voter"} unless on (job, instance) clockwork_voter_chains)
+          count by (job) (clockwork:role{role="voter"} unless on (job, instance) clockwork:serving_voter)
             >= ceil(count by (job) (clockwork:role{role="voter"}) / 2) - 1
         for: 5m
         labels: { severity: critical }
@@ -144,11 +148,11 @@ groups:
           runbook: docs/operating/runbook.md#clockworkreplicalost
 
       - alert: ClockworkSiteVital
-        # A shard needs the site, or too few voters run elsewhere, or no router serves elsewhere.
+        # A shard needs the site, or too few voters serve elsewhere, or no router serves elsewhere.
         expr: |
           max by (job, site, harm) (clockwork_site_vital) or label_replace(
-            count by (job) (clockwork_site_info{role="voter"})
-              - on (job) group_right count by (job, site) (clockwork_site_info{role="voter"})
+            count by (job) (clockwork_site_info{role="voter"} and on (job, instance) clockwork:serving_voter)
+              - on (job) group_right count by (job, site) (clockwork_site_info{role="voter"} and on (job, instance) clockwork:serving_voter)
               < on (job) group_left max by (job) (clockwork_voter_quorum)
             or count by (job, site) (clockwork_site_info{role="router"} and on (job, instance) clockwork_ready == 1)
               == on (job) group_left count by (job) (clockwork_site_info{role="router"} and on (job, instance) clockwork_ready == 1),
@@ -286,7 +290,10 @@ groups:
           runbook: docs/operating/runbook.md#clockworklogfilling
 
       - alert: ClockworkDiskFilling
-        expr: clockwork_disk_available_bytes < 0.1 * clockwork_disk_size_bytes
+        # A full disk stops the node, so a disk counts as full until the node says otherwise.
+        expr: |
+          clockwork_disk_available_bytes < 0.1 * clockwork_disk_size_bytes
+            or (up == 0 and on (job, instance) ALERTS{alertname="ClockworkDiskFilling"})
         for: 5m
         labels: { severity: warning }
         annotations:
@@ -294,7 +301,10 @@ groups:
           runbook: docs/operating/runbook.md#clockworkdiskfilling
 
       - alert: ClockworkCorruptionFound
-        expr: increase(clockwork_corruption_found_total[1h]) > 0
+        # What a node finds as it starts is counted before the first scrape, so that may show as no increase.
+        expr: |
+          increase(clockwork_corruption_found_total[1h]) > 0
+            or (clockwork_corruption_found_total > 0 and clockwork_uptime_seconds < 3600)
         labels: { severity: warning }
         annotations:
           summary: "{{ $labels.instance }} found corruption on its disk"

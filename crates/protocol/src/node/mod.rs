@@ -330,6 +330,7 @@ impl Node {
                 None
             }
             Recovery::Damaged { reason, configuration } => {
+                self.cx.counters.corruption_found += 1;
                 self.cx.tell(Event::Damaged { reason });
                 self.shard_state = ShardState::Empty(Rebuild::of_damaged_folder(&self.cx, source));
                 configuration
