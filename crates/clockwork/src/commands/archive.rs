@@ -3,7 +3,7 @@
 use std::net::{SocketAddr, TcpListener};
 use std::process::ExitCode;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -11,7 +11,7 @@ use admin::backup::Backup;
 use admin::bulk::Sender;
 use admin::exceptions::{Cases, await_archive, bind_choices_by_key, prepare_expiry};
 use anyhow::{Context, ensure};
-use archive::{Archive, Limits, Options, Place, Writer, format_time, parse_time};
+use archive::{Archive, Limits, Options, Place, Status, Writer, format_time, parse_time};
 use client::feed::Sources;
 use config::Cluster;
 use net::host::Priority;
@@ -31,6 +31,8 @@ const PATIENCE: Duration = Duration::from_secs(5);
 /// With `--until-now` it gives up instead, so it waits as long as `clockwork feed` does.
 const PATIENCE_UNTIL_NOW: Duration = Duration::from_secs(60);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
+/// Prometheus gives up a scrape after its interval, which is 5 s in deploy/prometheus.yml.
+const PATIENCE_OF_A_SCRAPE: Duration = Duration::from_secs(4);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -135,8 +137,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);
         let (archive, writer) = (Arc::new(Archive::at(place.clone())), writer.clone());
         let open = count_open_exceptions(archive.clone(), writer.clone())?;
+        let status = read_status_on_demand(archive)?;
         thread::Builder::new().name("monitor".into()).spawn(move || {
-            http::serve(listener, move |path| page(&archive, &writer, &open, &credentials, path))
+            http::serve(listener, move |path| page(&status, &writer, &open, &credentials, path))
         })?;
     }
     let &Args { until_now, accept_gap, .. } = args;
@@ -232,9 +235,22 @@ fn count_open_exceptions(
     Ok(open)
 }
 
+/// Starts a thread that reads the manifest when asked. A bucket that does not answer must not make the archiver seem down.
+fn read_status_on_demand(archive: Arc<Archive>) -> anyhow::Result<impl Fn() -> Option<Status>> {
+    let (ask, asked) = mpsc::sync_channel::<mpsc::Sender<_>>(1);
+    thread::Builder::new()
+        .name("status".into())
+        .spawn(move || asked.iter().for_each(|reply| _ = reply.send(archive.status().ok())))?;
+    Ok(move || {
+        let (reply, status) = mpsc::channel();
+        ask.try_send(reply).ok()?;
+        status.recv_timeout(PATIENCE_OF_A_SCRAPE).ok()?
+    })
+}
+
 /// It reads the manifest, and so tells what an edge would find.
 fn page(
-    archive: &Archive,
+    status: impl Fn() -> Option<Status>,
     writer: &Writer,
     open: &Mutex<Option<usize>>,
     credentials: &Credentials,
@@ -243,7 +259,7 @@ fn page(
     if path != "/metrics" {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
-    let (mut page, status) = (Exposition::default(), archive.status().unwrap_or_default());
+    let (mut page, status) = (Exposition::default(), status().unwrap_or_default());
     page.versions();
     let seconds = status.shards.iter().map(|(shard, it)| (shard.0, it.through.time.millis() as f64 / 1e3));
     let help = "The ledger time up to which the archive has every change, or 0 if it cannot be read";
