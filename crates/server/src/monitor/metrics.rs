@@ -95,11 +95,11 @@ impl Subject<'_> {
         self.cluster.grid.is_entry_point(self.me) && (!self.me.is_spare() || self.report.status.is_some())
     }
 
-    /// A witness counts only if it cannot save its entries. It is full in the ordinary course of things, once it is retired.
+    /// A full witness does not count, as it fills in the ordinary course of things once it is retired.
     fn health(&self, page: &mut Exposition) {
         let mut of_witnesses = self.report.witnesses.iter().filter_map(|it| it.unhealthy);
         let of_replica = self.report.status.as_ref().and_then(|it| it.unhealthy);
-        let reason = of_replica.or(of_witnesses.find(|&it| it == Unhealthy::Unsaved));
+        let reason = of_replica.or(of_witnesses.find(|&it| it != Unhealthy::Full));
         page.gauges("unhealthy", "1 if the others should do without this node")
             .sample(&[("reason", reason.map_or("", Into::into))], u8::from(reason.is_some()));
     }

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use protocol::State;
+use protocol::{State, Unhealthy};
 use serde_json::json;
 use server::admin::{self, AdminError, Lineup, ProcessReport, Shards};
 use types::{NodeId, NodeSet};
@@ -114,7 +114,13 @@ fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
         );
     }
     for (node, report) in survey(cluster.grid.with_disks(), |node| admin::process_status(cluster, node)) {
-        let Some(status) = report?.status else { continue };
+        let report = report?;
+        ensure!(
+            report.witnesses.iter().all(|it| it.unhealthy != Some(Unhealthy::Disk)),
+            "{} cannot stand by, as its disk is hung; see ClockworkNodeUnhealthy in docs/operating/runbook.md",
+            cluster.grid.name(node)
+        );
+        let Some(status) = report.status else { continue };
         // An operator lets go of old disks once the wait has ended.
         if cluster.tuning.spans_sites()
             && let Some(risk) = Lineup::site_risks(cluster, &status).iter().find(|it| it.harm.loses_answers())
