@@ -19,6 +19,11 @@ A rule that follows the correction in the first thus follows the leap in the sec
 - Asking the kernel whether its clock had been synchronized. The first time server that it hears may be the bad one.
 - Starting the units after `time-sync.target`. Where that target waits for a time server, a host that reaches none would start no node.
 
+**One shard alone.** Seed 957 (`--spares false`, at 256a4cbd) showed the same for one shard of three. Its first entry came while every clock was 25 minutes behind, and then every process restarted.
+The other shards' logs had shown the right time, but that is no evidence either. In the mirrored run those shards began during a false leap, the third began with right clocks, and the leap returns.
+
 **Tests.** The scenario `rule-5-cluster-starts-with-old-clocks` is expected to fail.
+About one random run in 2,000 met this stall and failed the campaigns, whichever change had shifted the seeds. The simulator's operator now runs `recover accept-time` for a shard whose first entry came while its clocks and most voters' were over 10 s behind, and for no other. A first version left out the voters, and would have hidden a stall that can be fixed.
+That excuses this wait, and fixes nothing. Such a shard must still recover after the command.
 
 **Cost.** None.

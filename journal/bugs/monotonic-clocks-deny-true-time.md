@@ -23,4 +23,4 @@ In `testing/regressions/found` are `running_voters_bear_out_no_suspension.py`, `
 **Cost.** None on a request's path. If all of a shard's processes start while one wall clock is far ahead, they deny no leap until that clock has been right. A return to a time that all clocks had been believed to show is followed at once, even if that time was wrong.
 Clocks that have all been behind for over 11 hours make a leap when they are set right.
 
-**What is left.** Seed 7200000185 of the simulator fails to make progress within 20 s. Its cluster starts with most clocks 97 s behind, and all members deny their correction. Such a step waits for five minutes or for `recover accept-time`, which the simulator's operator does not run there. It is [an open bug](cluster-starts-with-old-clocks.md).
+**What is left.** Seed 7200000185 of the simulator fails to make progress within 20 s. Its cluster starts with most clocks 97 s behind, and all members deny their correction. Such a step waits for five minutes or for `recover accept-time`. It is [an open bug](cluster-starts-with-old-clocks.md).

@@ -1,6 +1,7 @@
 //! What the replicas of one shard have applied and stored, whichever of them did it and whenever.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use storage::Checkpoint;
 use types::{Digest, Epoch, MemberId, Point, Slot};
@@ -27,6 +28,8 @@ pub struct Replicas {
     states: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Epoch, Slot>,
     largest_checkpoint: DiskUse,
+    /// How far the shard's first entry, and most voters' clocks at that moment, were behind the true time.
+    pub first_lag: Option<Duration>,
 }
 
 impl Replicas {

@@ -108,7 +108,7 @@ impl<'a> Player<'a> {
                 demand!(self.world.accept_loss(ShardId(0)), Progress, "the operator may not accept the loss")
             }
             Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
-            Command::AcceptTime => self.world.confirm_time(),
+            Command::AcceptTime => self.world.shards().iter().for_each(|it| self.world.confirm_time(it)),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -2,7 +2,7 @@
 
 use protocol::change::{Change, Harm, Outlook, Voters, weigh};
 use protocol::{Node, Stuck};
-use types::{MemberId, NodeSet};
+use types::{MemberId, NodeSet, ShardId};
 
 use super::World;
 
@@ -19,15 +19,21 @@ impl World {
         }
         self.give_up_lost_folders();
         // Whoever has set all clocks ahead, to a ledger time that had leapt, also confirms that to the shards which had not.
-        if self.checker.time.lead_beyond_limit() > 0 {
-            self.confirm_time();
+        // A shard that first started with old clocks needs the same, and no other shard gets it.
+        let has_leapt = self.checker.time.lead_beyond_limit() > 0;
+        for shard in self.shards().iter() {
+            if has_leapt || self.checker.began_with_old_clocks(shard) {
+                self.confirm_time(shard);
+            }
         }
     }
 
-    /// The operator runs `recover accept-time` (Rule 5).
-    pub fn confirm_time(&mut self) {
+    /// The operator runs `recover accept-time` for one shard (Rule 5).
+    pub fn confirm_time(&mut self, shard: ShardId) {
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
-            for member in process.core.members().map(Node::member).collect::<Vec<_>>() {
+            for member in
+                process.core.members().map(Node::member).filter(|it| it.shard == shard).collect::<Vec<_>>()
+            {
                 process.core.member_mut(member).into_iter().for_each(Node::accept_time);
             }
         }

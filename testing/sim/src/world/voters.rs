@@ -302,6 +302,13 @@ impl World {
         requests.into_iter().try_for_each(|(to, request)| self.ask_voter(Asker::Steward(id), to.id, request))
     }
 
+    /// The time that most voters' wall clocks have not passed.
+    pub(super) fn median_of_voters_clocks(&self) -> UnixTime {
+        let mut walls: Vec<_> = self.parameters.voter_ids().map(|id| self.voters_clocks(id).2).collect();
+        walls.sort_unstable();
+        walls[walls.len() / 2]
+    }
+
     /// The voter's machine, the time since that booted, and its wall clock.
     fn voters_clocks(&self, id: VoterId) -> (u32, Moment, UnixTime) {
         let own = (u32::MAX - u32::from(id.0), &self.arbiter.voters[usize::from(id.0)].clock);
