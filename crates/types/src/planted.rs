@@ -311,6 +311,8 @@ pub enum Bug {
     UntriedPathCounts,
     /// A node blames its own path by the number of peers that miss it, even if they are all on one machine.
     BlameCountsEveryPeer,
+    /// A node blames its own path by the number of machines that miss it, even if they are all in one site.
+    BlameCountsEveryMachine,
     /// A path that once lost long datagrams counts as broken for ever.
     PathVerdictNeverLapses,
     /// A sequencer queues more than it can frame in a second.

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use types::planted::Bug;
-use types::{Configuration, Malformed, NodeId, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Malformed, NodeId, Place, ReplicaId, ReplicaSet, Slot};
 
 use super::Node;
 use crate::transport::datagram::{
@@ -118,8 +118,8 @@ impl Node {
             && self.peers.heard(standby).is_some_and(|it| it.report.hears.contains(self.cx.me()))
     }
 
-    /// Whether its long datagrams fail to reach most of the machines that it hears. A bad machine counts once, however many of the
-    /// shard's replicas and witnesses it has, and a path within this node's own machine shows nothing.
+    /// Whether its long datagrams fail to reach most of the machines that it hears, or most of the sites if the cluster spans them.
+    /// Each counts once, however many of the shard's replicas and witnesses it has, and a path within this node's own shows nothing.
     pub(super) fn is_bad_end_of_paths(&self) -> bool {
         let is_out_of_reach = |node| {
             // One that no router's long datagrams reach either is itself the bad end.
@@ -133,11 +133,15 @@ impl Node {
         if unreached.is_empty() || Bug::BlameCountsEveryPeer.is_planted() {
             return 2 * unreached.len() > awake.len();
         }
-        let machines = |nodes: ReplicaSet| -> BTreeSet<_> {
-            nodes.iter().filter_map(|it| Some(self.peers.heard(it)?.report.place.machine)).collect()
-        };
-        let (unreached, own) = (machines(unreached), self.cx.config.place.machine);
-        unreached.len() > machines(awake).difference(&unreached).filter(|&&it| it != own).count()
+        let places =
+            |nodes: ReplicaSet| nodes.iter().filter_map(|it| Some(self.peers.heard(it)?.report.place));
+        let by_sites = self.cx.config.tuning.spans_sites() && !Bug::BlameCountsEveryMachine.is_planted();
+        let unit = |place: Place| if by_sites { place.zone.into() } else { place.machine };
+        let own = self.cx.config.place;
+        let is_reached = |place: &Place| places(unreached).chain([own]).all(|it| it.machine != place.machine);
+        let reached: BTreeSet<u32> = places(awake).filter(is_reached).map(unit).collect();
+        let unreached: BTreeSet<u32> = places(unreached).map(unit).collect();
+        unreached.difference(&reached).count() > reached.iter().filter(|&&it| it != unit(own)).count()
     }
 
     /// Makes a frame due at once on each link with an urgent message. A path in doubt carries nothing but padding anyway.
