@@ -29,10 +29,11 @@ pub fn replace(path: &Path, contents: &[u8], mode: u32) -> io::Result<()> {
     sync_name(path)
 }
 
-/// Fails if this user could not [`replace`] the file. It changes nothing.
+/// Fails if this user could not [`replace`] the file, which need not exist. It changes nothing.
 pub fn expect_replaceable(path: &Path) -> io::Result<()> {
     let path = &behind_links(path)?;
-    fill(successor_of(path, 0o600)?, &fs::read(path)?)?;
+    let contents = if path.try_exists()? { fs::read(path)? } else { Vec::new() };
+    fill(successor_of(path, 0o600)?, &contents)?;
     // The kernel judges the right to take a name away, as a rename does, before it sees that this is no folder.
     if let Err(error @ Errno::PERM) = rmdir(path) {
         return Err(error.into());

@@ -118,7 +118,9 @@ impl Outlook {
         if let Some(replica) = replicas.iter().find(is_cut_off) {
             return Err(Harm::CutOff(replica));
         }
-        let standbys = replicas.iter().find_map(|it| self.standbys.get(&it)).copied().unwrap_or_default();
+        // A witness needs a path to every replica that stays.
+        let of_each = replicas.iter().filter_map(|it| self.standbys.get(&it).copied());
+        let standbys = of_each.reduce(|all, its| all & its).unwrap_or_default();
         let needed = configuration.settings.min_copies.into();
         let places = ((members | standbys) - leaving).iter().filter_map(|it| self.places.get(&it).copied());
         let unplaced = (((members | standbys) - leaving) - self.grid.with_disks()).len();

@@ -125,6 +125,11 @@ impl ProcessReport {
         self.status.is_none() && self.busiest_witness().is_some_and(|it| it.state == State::Standby)
     }
 
+    /// Whether it is [standing by](Self::is_standing_by), for `shard` among others, and means to stay.
+    pub fn stands_by_for(&self, shard: ShardId) -> bool {
+        self.is_standing_by() && !self.is_draining() && self.witnesses.iter().any(|it| it.shard == shard)
+    }
+
     /// Whether it has been asked to leave.
     pub fn is_draining(&self) -> bool {
         self.is_draining_router || self.statuses().any(|status| status.drain.is_some())

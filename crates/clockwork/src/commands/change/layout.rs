@@ -482,10 +482,14 @@ pub fn expect_writable_certificates(cluster: &Cluster, holder: Option<PathBuf>) 
     let folder = &cluster.certificates.folder;
     let own = folder.authority().read_dir()?.flatten().map(|it| it.path());
     let own: Vec<_> = own.filter(|it| it.extension().is_some_and(|it| it == "pem")).collect();
-    own.into_iter().chain([folder.revoked()]).chain(holder).filter(|it| it.exists()).try_for_each(|path| {
-        durable::expect_replaceable(&path)
-            .with_context(|| format!("nothing was changed, as {} cannot be replaced", path.display()))
-    })
+    own.into_iter()
+        .chain([folder.revoked()])
+        .chain(holder)
+        .filter(|it| it.parent().is_some_and(|it| it.exists()))
+        .try_for_each(|path| {
+            durable::expect_replaceable(&path)
+                .with_context(|| format!("nothing was changed, as {} cannot be replaced", path.display()))
+        })
 }
 
 fn identities(cluster: &Cluster, nodes: NodeSet) -> Vec<Identity> {

@@ -198,6 +198,14 @@ fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
             );
             let lacks_spare = grid.spares > 0 && status.standbys.is_empty();
             ensure!(!lacks_spare, "no spare stands by for shard {}", status.shard.0);
+            let idle = inside().filter(|(_, it)| it.stands_by_for(status.shard)).map(|(spare, _)| *spare);
+            let unheard = idle.collect::<NodeSet>() - status.standbys;
+            ensure!(
+                unheard.is_empty(),
+                "{} cannot count on {} as a standby; check the network between them",
+                grid.name(*process),
+                names(cluster, unheard)
+            );
         }
         let takes_gateways = grid.is_entry_point(*process) && (status.is_some() || !process.is_spare());
         if !takes_gateways || !(is_inside || *is_serving) {

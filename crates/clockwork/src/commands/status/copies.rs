@@ -18,9 +18,11 @@ impl Overview<'_> {
         members.iter().filter_map(|member| Some((member, self.status_of(member)?.standbys)))
     }
 
-    /// The members that miss a spare which another hears.
+    /// The members that miss a spare which another hears, or which says that it stands by.
     fn cut_off_from_spares(&self, shard: ShardId) -> NodeSet {
-        let heard = self.standbys_of_each(shard).fold(NodeSet::EMPTY, |all, (_, its)| all | its);
+        let stands_by = |spare| self.report_of(spare).is_some_and(|it| it.stands_by_for(shard));
+        let idle = self.cluster.grid.with_disks().filter(stands_by);
+        let heard = self.standbys_of_each(shard).fold(idle, |all, (_, its)| all | its);
         self.standbys_of_each(shard).filter(|&(_, its)| its != heard).map(|(member, _)| member).collect()
     }
 
