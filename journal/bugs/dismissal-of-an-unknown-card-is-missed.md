@@ -21,6 +21,9 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 **What remains.** A program that sends the bare request, such as a client of release 0.3, tells the account nothing. Nor does one that gives `link_card` only the new ID after a change of key. A sender that names the account can then post the event until the next `clear` or `resolve`,
 as it can before the link. After an expiry or a change of key, that lasts until `clear` meets the row. `found/bare_link_leaves_its_dismissal_behind.py` shows it, and is expected to fail.
 
+So is `found/dismissal_under_an_old_card_id_misses_an_edges_link.py`. There the key changes, an edge or a program links the card, and only then is its exception dismissed. `resolve` has only the old ID, and an HTTP edge only the new one, so that edge posts a repeat until `clear` or `card link` has had the number.
+The link cannot tell that the old ID has an exception, since the ledger keeps none. A forwarding link for every card would let a leaked old key find the new cards' numbers, which is what a change of key is to prevent.
+
 | Option for that | Why not |
 | --- | --- |
 | Keep the dismissal on every shard, by its purchase alone | A mistyped card number is the usual reason to dismiss. The corrected row would then be `resolved`, and never be posted. |

@@ -214,6 +214,8 @@ def expect_dismissed_on_its_card(ada, row, line):
     assert send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"]) == "id_conflict"
     [listed] = ada.listed()
     assert (ada.resolve(f"{listed['key']} --dismiss").returncode, clear(ada.cluster, line)[0], ada.books()) == (0, 0, (0, 0))
+    outcome = send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"])
+    assert (outcome, ada.listed(), ada.books()) == ("resolved", [], (0, 0))
 
 
 @pytest.mark.parametrize("is_linked_first", [False, True])
@@ -240,6 +242,74 @@ def test_a_copy_that_names_the_account_is_not_dismissed_while_its_original_waits
     assert send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"]) == "no_currency"
     [copy] = ada.listed()
     assert [ada.resolve(f"{it} --dismiss").returncode for it in (copy["key"], key, copy["key"])] == [1, 0, 0]
+
+
+def send_row_by_card(curl, card, row):
+    body = {"step": "P01", "class": "row", "amount": row["amount"], "currency": 978, "digest": row["reference"]}
+    return curl.call("POST", f"/v1/cards/{card}/purchases/{row['life_cycle']}/events", body).body["outcome"]
+
+
+def all_listed(cluster):
+    return json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
+
+
+@pytest.mark.parametrize("choice, paid", [("--dismiss", 0), ("--new", 700)])
+def test_a_row_that_an_edge_and_a_file_have_sent_on_an_unknown_card_is_one_exception(alone, choice, paid):
+    cluster, number = alone.cluster, new_card_number()
+    row = cards_row(alone, number)
+    cluster.run("card new-key key")
+    assert send_row_by_card(alone.curl, CardKey(cluster.folder / "key").card_id(number).hex(), row) == "unknown_card"
+    [copy] = all_listed(cluster)
+    line = f"{write(cluster.folder / 'day.csv', [row])} --card-key key"
+    assert clear(cluster, line)[0] == 1
+    [listed] = all_listed(cluster)
+    refused = alone.resolve(f"{copy['key']} --dismiss")
+    assert (listed["copies"], refused.returncode, listed["key"] in refused.stderr) == (2, 1, True)
+    cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    cluster.run(f"resolve {listed['key']} {choice}")
+    assert (all_listed(cluster), clear(cluster, line)[0], alone.books()) == ([], 0, (paid, 0))
+
+
+def test_a_row_that_was_sent_with_and_without_its_currency_is_one_exception(ada):
+    hold = ada.plain("/holds", 100)
+    ada.plain(f"/holds/{hold}/captures", 40)
+    row = {"hold": hold, "amount": 55, "type": "partial", "step": "P02"}
+    assert ada.clear(row) + ada.clear(row | {"currency": 978}) == ["may_be_captured"] * 2
+    [copy], [listed] = ada.keys, ada.listed()
+    assert (ada.resolve(f"{copy} --dismiss").returncode, listed["copies"]) == (1, 2)
+    assert ada.clear({"hold": hold, "amount": 40, "step": "P01"}) == ["posted_before"]
+    assert [ada.resolve(f"{it} --new").returncode for it in (listed["key"], copy)] == [0, 0]
+    assert (ada.listed(), ada.books()[0]) == ([], 95)
+
+
+@pytest.mark.parametrize("linker", ["card import", "an edge", "card link, before the dismissal"])
+def test_an_edge_that_has_only_a_cards_new_id_heeds_a_dismissal_under_its_old_one(alone, linker):
+    cluster, number = alone.cluster, new_card_number()
+    row, line, key = unknown_cards_exception(alone, number)
+    cluster.run("card change-key --card-key key")
+    curl = Curl(cluster.start_edge("--card-key key").http)
+    if linker.startswith("card link"):
+        cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    cluster.run(f"resolve {key} --dismiss")
+    if linker == "card import":
+        assert expire_all(alone).returncode == 0
+        cluster.run(f"card import {write(cluster.folder / 'cards.csv', [{'card': number, 'account': alone.account}])} --card-key key")
+    elif linker == "an edge":
+        assert post(curl, "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
+    card = curl.call("POST", "/v1/card-lookups", {"number": number}).body["card"]
+    assert (send_row_by_card(curl, card, row), all_listed(cluster), clear(cluster, line)[0], alone.books()) == ("resolved", [], 0, (0, 0))
+
+
+def test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismissed(alone):
+    cluster, number = alone.cluster, new_card_number()
+    _, line, copy = unknown_cards_exception(alone, number)
+    cluster.run("card change-key --card-key key")
+    assert clear(cluster, line)[0] == 1
+    cluster.run(f"resolve {copy} --dismiss")
+    cluster.run(f"card link --account {alone.account} --card-key key", input=number)
+    [listed] = alone.listed()
+    assert [alone.resolve(f"{listed['key']} --new").returncode for _ in range(2)] == [1, 0]
+    assert (alone.listed(), clear(cluster, line)[0], alone.books()) == ([], 0, (700, 0))
 
 
 def test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open(alone):

@@ -11,7 +11,7 @@ use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
 use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Settled, Source};
-use crate::exceptions::{UnknownCards, hand_over_dismissals};
+use crate::exceptions::{UnknownCards, finish_links};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
@@ -143,7 +143,7 @@ impl<O: Observer> Linker<'_, O> {
         let (mut existing, mut linked) = (Vec::new(), Vec::new());
         for (&(link, card), answer) in sound.iter().zip(answers) {
             match answer.decision.outcome {
-                Outcome::OK => linked.push((link, true)),
+                Outcome::OK => linked.push((link, card, true)),
                 Outcome::CARD_EXISTS => existing.push((link, card, answer.was_in_doubt)),
                 outcome => bail!("line {}: the ledger declined it as `{outcome}`", link.line.0),
             }
@@ -151,18 +151,18 @@ impl<O: Observer> Linker<'_, O> {
 
         let reads =
             self.sender.settle(&existing, |_| 0, |client, _, &(_, card, _)| client.read_card(card))?;
-        for (&(link, _, was_in_doubt), read) in existing.iter().zip(reads) {
+        for (&(link, card, was_in_doubt), read) in existing.iter().zip(reads) {
             match read.decision.card().filter(|card| card.account == link.account) {
                 None => self.report(link.line, "the card leads to another account"),
-                Some(_) => linked.push((link, was_in_doubt)),
+                Some(_) => linked.push((link, card, was_in_doubt)),
             }
         }
-        for &(_, is_new) in &linked {
+        for &(.., is_new) in &linked {
             *if is_new { &mut self.tally.linked } else { &mut self.tally.done_before } += 1;
         }
         let cards =
-            linked.iter().flat_map(|(it, _)| self.key.card_ids(it.number).map(|card| (card, it.account)));
-        hand_over_dismissals(&mut self.sender, cards, |_| true)?;
+            linked.iter().flat_map(|&(it, card, _)| self.key.card_ids(it.number).map(move |id| (id, card)));
+        finish_links(&mut self.sender, cards)?;
         // Whoever has a newer key may have found these cards unknown, and linked them too.
         ensure!(
             until_answered(|| wait_for(self.key.fit(self.sender.client())))

@@ -3,7 +3,7 @@
 //! An advice, a reversal or a row tells of money that has moved, so to refuse it is not enough. The ledger writes an exception
 //! for what it refuses itself. These are the refusals that it does not see, or cannot know to be final.
 
-use client::{Decision, Outcome, Reply};
+use client::{Client, Decision, Outcome, Reply};
 use types::{AccountId, CardId, CardRequest, Event, EventClass, Exception, RequestId};
 
 use crate::Order;
@@ -77,8 +77,8 @@ pub(crate) async fn heed_dismissal(
         if decided(mark.await)?.balance == 0 {
             continue;
         }
-        // An edge's exception has the second of these, and that of `clear` the first.
-        for account in [AccountId(0), card.key()] {
+        // An edge's exception has the second of these, and that of `clear` the first. A link after a change of key leaves the third.
+        for account in [AccountId(0), card.key(), Client::UNDER_ANOTHER_ID] {
             let key = Exception { card: Some(card), ..exception.clone() }.key(
                 account,
                 request.id,

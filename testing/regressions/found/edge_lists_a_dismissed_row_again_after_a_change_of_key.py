@@ -4,9 +4,11 @@ Steps: a row of 700 is `unknown_card`, and is dismissed. The key is changed, and
 Expected: `resolved`, nothing listed, and `clear` exits with 0.
 Came: `id_conflict`, "dismissed on another card". `clear` exits with 1, and `resolve --new` debits the dismissed row, which `clear` still calls `resolved`.
 Cause: `event_by_card` (crates/edge/src/http/events.rs:148) has only the new ID, and relied on the account's `resolved`, which 0de3dcbb took away.
-found/edge_posts_a_row_that_was_dismissed_with_its_card.py expects `resolved`, but checks only the balance. Release 0.3 posts the repeat at once.
---control: the key stays.
+Release 0.3 posts the repeat at once.
+--control: the key stays. --late: an edge links the card, and only then is the row dismissed.
 """
+
+import sys
 
 from lib import give_up, key
 from purchases._common import CONTROL, Books, verdict
@@ -15,13 +17,18 @@ CARD, purchase = 4111111111111111, key()
 c = Books(crash_after=400)
 c.open(1)
 file = f"card,life_cycle,amount,currency,step,reference\n{CARD},{purchase},700,978,P01,74\n"
-if c.clear(file)[1] != ["unknown_card"] or c.resolve(
-    c.exceptions()[0]["key"], "--dismiss"
-):
+if c.clear(file)[1] != ["unknown_card"]:
+    give_up("the first run")
+IS_LATE = "--late" in sys.argv
+if not IS_LATE and c.resolve(c.exceptions()[0]["key"], "--dismiss"):
     give_up("the dismissal")
-if (not CONTROL and c.cli("card", "change-key").returncode) or c.card(
-    CARD, "link", "--account", 1
-).returncode:
+if not CONTROL and c.cli("card", "change-key").returncode:
+    give_up("the change of key")
+if IS_LATE:
+    c.ok("POST", "/v1/cards", {"number": str(CARD), "account": "1"}, key())
+    if c.resolve(c.exceptions()[0]["key"], "--dismiss"):
+        give_up("the dismissal")
+elif c.card(CARD, "link", "--account", 1).returncode:
     give_up("the link")
 card = c.call("POST", "/v1/card-lookups", {"number": str(CARD)})["card"]
 row = {"step": "P01", "class": "row", "amount": "700", "currency": 978, "digest": "74"}

@@ -79,4 +79,4 @@ elif not CONTROL:
 link(CARD, 1)
 outcome = send_row("/v1/cards/" + c.call("POST", "/v1/card-lookups", {"number": str(CARD)})["card"])
 clear("card", CARD)
-verdict(paid(1) == 0, f"the dismissed row got `{outcome}`, and the account has paid {paid(1)}")
+verdict((outcome, paid(1)) == ("resolved", 0), f"the dismissed row got `{outcome}`, and the account has paid {paid(1)}")

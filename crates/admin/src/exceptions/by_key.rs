@@ -15,7 +15,7 @@ use types::{
 use super::catch_up::catch_up;
 use super::command::{is_finalized, send_choices};
 use super::reasons::is_lasting;
-use super::unknown_cards::accounts_of;
+use super::unknown_cards::{accounts_of, newer_id};
 use super::{Case, Cases, Sent};
 use crate::bulk::Sender;
 use crate::link::until_answered;
@@ -51,7 +51,9 @@ pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::
 /// Gives the card a dismissal that its account has taken, since that alone would make an exception of each repeat by the card.
 pub(super) fn dismiss_linked_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<()> {
     mark_card(sender, card, sent)?;
-    dismiss_under_keys(sender, card, sent)
+    dismiss_under_keys(sender, card, sent)?;
+    let newer = newer_id(sender, card)?;
+    finish_links(sender, newer.map(|linked| (card, linked)))
 }
 
 fn dismiss_under_keys(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<()> {
@@ -83,10 +85,16 @@ fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
         let found = until_answered(|| wait_for(sender.client().dismissals_of(card)));
         let found = found
             .map_err(|it| anyhow!("a card's dismissals cannot be read, as the ledger answers `{it}`"))?;
-        kept.extend(found.into_iter().map(|(currency, it)| (card, it.purchase, it.event, currency)));
+        kept.extend(found.into_iter().map(|(currency, it)| (card, it.card, it.purchase, it.event, currency)));
     }
     for (card, sent) in cards {
-        if !kept.contains(&(card, sent.purchase, sent.exception.event, sent.currency())) {
+        if !kept.contains(&(
+            card,
+            sent.exception.card_digest(),
+            sent.purchase,
+            sent.exception.event,
+            sent.currency(),
+        )) {
             mark_card(sender, card, sent)?;
         }
     }
@@ -111,11 +119,28 @@ pub(crate) fn hand_over_dismissals(
     let accounts = BTreeMap::from_iter(cards);
     for card in marked_among(sender, accounts.keys().copied())? {
         let hand_over = || wait_for(sender.client().hand_over_dismissals(card, accounts[&card], &is_wanted));
-        until_answered(hand_over).map_err(|outcome| {
-            anyhow!("an account cannot take what was dismissed with its card, as the ledger answers `{outcome}`; run this again")
-        })?;
+        until_answered(hand_over).map_err(not_handed_over)?;
     }
     Ok(())
+}
+
+/// [Finishes the link](client::Client::finish_link) of many cards. Each pair is one of a card's IDs, and the one under which it is linked.
+pub(crate) fn finish_links(
+    sender: &mut Sender,
+    cards: impl IntoIterator<Item = (CardId, CardId)>,
+) -> anyhow::Result<()> {
+    let linked = BTreeMap::from_iter(cards);
+    for card in marked_among(sender, linked.keys().copied())? {
+        until_answered(|| wait_for(sender.client().finish_link(linked[&card], vec![card])))
+            .map_err(not_handed_over)?;
+    }
+    Ok(())
+}
+
+fn not_handed_over(outcome: Outcome) -> anyhow::Error {
+    anyhow!(
+        "an account cannot take what was dismissed with its card, as the ledger answers `{outcome}`; run this again"
+    )
 }
 
 /// Has the shard of each account keep the dismissal of its event. Returns whether all had room.

@@ -51,6 +51,8 @@ pub struct Case {
     pub is_open: bool,
     /// The exception that its resolution has become, if that has failed.
     pub(super) successor: Option<ExceptionKey>,
+    /// The [twin](super::twins) that stands for it in the list.
+    pub(super) listed_as: Option<ExceptionKey>,
 }
 
 /// The request that closes a case.
@@ -180,7 +182,8 @@ impl Cases {
 
     /// Those that need a person, oldest first.
     pub fn open(&self) -> Vec<&Case> {
-        let mut open: Vec<_> = self.0.values().filter(|case| case.is_open).collect();
+        let mut open: Vec<_> =
+            self.0.values().filter(|case| case.is_open && case.listed_as.is_none()).collect();
         open.sort_by_key(|case| case.first_seen);
         open
     }
@@ -202,13 +205,6 @@ impl Cases {
                     && it.resolution != Some(Choice::Dismiss)
                     && is_rival(&it.sent.exception.event)
             })
-    }
-
-    /// An open exception of the same event on an unknown card, which the dismissal of this one on its account would drop too.
-    pub(super) fn twin_on_a_card(&self, case: &Case) -> Option<&Case> {
-        let event = |it: &Case| (it.sent.purchase, it.sent.exception.event, it.sent.exception.note_digest());
-        let mut on_cards = self.0.values().filter(|it| it.is_open && it.sent.exception.card.is_some());
-        on_cards.find(|it| event(it) == event(case) && it.account.is_none())
     }
 
     /// Whether the exception is closed, and so is whatever its resolution has become.
@@ -269,6 +265,7 @@ impl Cases {
             account: sent.exception.card.is_none().then_some(sent.account),
             is_open: true,
             successor: None,
+            listed_as: None,
         });
         case.copies += 1;
         case.first_seen = case.first_seen.min(time);
@@ -330,6 +327,7 @@ impl Cases {
         }
         let done = self.0.values_mut().filter(|it| it.is_bound || it.resolution == Some(Choice::Dismiss));
         done.for_each(|case| case.is_open = false);
+        self.join_twins();
         Ok(())
     }
 }

@@ -18,9 +18,8 @@ pub fn prepare_expiry(
     let end = archive.read(|view| view.coverage())?.through.time;
     ensure!(before <= end, ArchiveError::BeyondTheEnd(format_time(end)));
     let cases = Cases::read(archive, &connect)?;
-    let mut open = cases.open();
-    open.retain(|case| case.first_seen < before);
-    if let Some(oldest) = open.first() {
+    let open = Vec::from_iter(cases.0.values().filter(|case| case.is_open && case.first_seen < before));
+    if let Some(oldest) = open.iter().min_by_key(|case| case.first_seen) {
         bail!(
             "nothing was removed, since {} of the open exceptions would go too; resolve those that `clockwork exceptions` lists, \
              or give a --before of at most {}",

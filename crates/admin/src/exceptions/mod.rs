@@ -14,12 +14,13 @@ mod expiry;
 mod reasons;
 mod resolve;
 mod sent;
+mod twins;
 mod unconfirmed;
 mod unfinalized;
 mod unknown_cards;
 
 pub use by_key::{bind_choices_by_key, tell_of_linked_cards};
-pub(crate) use by_key::{digests_by_key, hand_over_dismissals, keep_dismissals};
+pub(crate) use by_key::{digests_by_key, finish_links, hand_over_dismissals, keep_dismissals};
 pub use cases::{Case, Cases};
 pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;

@@ -169,19 +169,22 @@ impl<'a> Resolver<'a> {
 
     /// Refuses a dismissal that would drop another exception, or hide that money has moved.
     fn vet_dismissal(&mut self, case: &Case) -> anyhow::Result<()> {
-        if is_lasting(case.sent.exception.reason) || !self.is_finalized {
-            return Ok(());
+        if let Some(listed) = case.listed_as {
+            bail!(
+                "nothing was done, since it is listed as a copy of exception {listed}, and a dismissal would drop both; resolve that one"
+            );
         }
         if case.sent.exception.card.is_none()
             && let Some(twin) = self.cases.twin_on_a_card(case)
         {
             bail!(
-                "nothing was done, since exception {} is the same event on an unknown card, and could no longer be posted to this account; \
-                 dismiss that one first, or link its card, which makes the two one exception",
-                twin.key
+                "nothing was done, since exception {twin} is the same event on an unknown card, and could no longer be posted to this account; \
+                 dismiss that one first, or link its card, which makes the two one exception"
             );
         }
-        if case.account.is_none()
+        if self.is_finalized
+            && !is_lasting(case.sent.exception.reason)
+            && case.account.is_none()
             && case.conflict_slot.is_none()
             && let Some(account) = applied_after_change_of_key(self.archive, case)?
         {

@@ -2,12 +2,19 @@
 
 use std::time::Instant;
 
-use types::{AccountId, Annotations, CardId, CardRequest, Currency, Outcome, RequestId, Resolving};
+use types::{
+    AccountId, Annotations, CardId, CardRequest, Choice, Currency, Exception, Outcome, RequestId, Resolution,
+    Resolving,
+};
 
 use super::{Client, Pending};
 use crate::{Decision, Reply};
 
 impl Client {
+    /// It stands for the account in the key of a dismissal that was made under another of the card's IDs. No exception has such a key.
+    #[doc(hidden)]
+    pub const UNDER_ANOTHER_ID: AccountId = AccountId(u64::MAX);
+
     /// [`Client::link_card`] after a change of the card key. `ids` are [all the IDs](crate::CardKey::card_ids) of the card's number.
     pub fn link_card_known_as(
         &self,
@@ -36,12 +43,31 @@ impl Client {
                 && let Some(link) = decided(self.read_card(card).await)?.card()
             {
                 self.hand_over_dismissals(id, link.account, |_| true).await?;
+                if id != card {
+                    self.show_dismissals(id, card).await?;
+                }
             }
         }
         Ok(())
     }
 
-    /// The same for one ID, and only for each purchase that `is_wanted`.
+    /// Lets an edge that has only a card's `linked` ID find the dismissals under its `former` one. They stay the former's, so that an
+    /// exception under the linked ID, of which one may have been the copy, can still be posted.
+    async fn show_dismissals(&self, former: CardId, linked: CardId) -> Result<(), Outcome> {
+        self.hand_over_dismissals(former, linked.key(), |_| true).await?;
+        for (currency, it) in self.dismissals_of(former).await?.into_iter().filter(|(_, it)| it.note == 0) {
+            let exception =
+                Exception { card: Some(linked), ..Exception::new(it.event, Outcome::UNKNOWN_CARD) };
+            let key = exception.key(Self::UNDER_ANOTHER_ID, it.purchase, currency);
+            let kept = self.resolve(self.new_id(), Resolution { key, choice: Choice::Dismiss });
+            if decided(kept.await)?.outcome == Outcome::LEDGER_FULL {
+                return Err(Outcome::LEDGER_FULL);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives an account the dismissals under one ID, and only for each purchase that `is_wanted`.
     #[doc(hidden)]
     pub async fn hand_over_dismissals(
         &self,
