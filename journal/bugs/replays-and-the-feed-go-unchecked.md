@@ -1,6 +1,6 @@
 # A replay and the feed were one replica's word
 
-Severity: lost data and wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: lost data and wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test that followed the operator's manual, and a staging of the known bugs, both on real processes.
 
@@ -14,10 +14,10 @@ Severity: lost data and wrong answer. Status: fixed in part. Date: 2027-01-09.
 **Fix.** No result leaves a replica until it is checked (`ordering/agreement.rs`).
 
 - Replicas tell each other the digest of each entry's results. The feed ends where they all agree, so a disagreement leaves nothing in the archive to mend.
-- The first replica records the matched digests in a later entry. Beside a witness, an answer and the feed wait until that record is committed.
+- The first replica records the matched digests in a later entry. An answer and the feed wait until that record is committed.
 - Every replay is held to the records, and a replica that differs stops alone. The feed's files and checkpoints wait for the check too, so a restart mends what bad memory has done.
 - Checkpoints are also compared when a replica becomes a member.
-- The records of a backup's last entries lie beyond its end. `backup` follows the log until it has them, and keeps them in its manifest. That takes up to 100 ms more.
+- The records of a backup's last entries lie beyond its end. `backup` follows the log until it has them, and keeps them in its manifest. That takes up to 100 ms more at a sole member.
 - `inspect --accounts` holds its replay to the records too, also to those beyond `--to`. It still lists the accounts, which the runbook needs, and then fails.
 
 Records need version 16. The rest works between any two replicas of this release.
@@ -49,19 +49,31 @@ Lowering the rates was wrong, as it hid what records cost. An independent reader
 
 `witness-without-room-misses-its-successor` keeps its lower rate too. With the old rate and a larger log, its planted bug fails different checks with different seeds.
 
-**Cost.** A whole shard answers as soon as before. It hashes each entry's results once more, and logs 21 bytes more. Beside a witness an answer takes a second commit: up to a slot, a sync and a round trip.
-Sparse traffic then makes up to twice as many entries, but never more than one in a slot, which the default `witness_bytes` allows for.
-So a witness that was sized for sparse traffic fills up to twice as fast, and a gap in the feed of such a time takes longer to fill: by 30% in one scenario.
+**The last 100 ms.** At first, two replicas answered on a match, up to 100 ms before the record was made. If both restarted in that time, the replay of those entries was compared only between them.
 
-**What is left.** Each of these takes a faulty replay and a further fault at once.
+No rule for recovery can close that. Take two runs with the same entries and the same power cut. In one the ledgers go wrong at the restart, and in the other they have decided that way all along.
+The answers differ, but if nothing that depends on them was synced first, the disks and the replays are the same. A rule that refuses the first run must refuse the second, which is an ordinary power cut.
+So a digest must be synced before the answer leaves. Demanding two equal replays would miss a fault that both have, and would stop a shard whose other folder is damaged until a copy ends.
+Syncing the digest with its own entry would put the ledger's work before every sync, and needs a new format of the log. Neither of those was built.
 
-- Two replicas answer up to 100 ms before the record is made. If both restart in that time, the replay of those entries is compared only between them. To close that, every answer would need the second commit.
-  The scenarios `rule-4-replay-of-the-last-answers-differs` and `rule-4-both-replays-of-the-last-answers-differ` are expected to fail.
+So a whole shard now waits for the record too. The scenarios `rule-4-replay-of-the-last-answers-differs` and `rule-4-both-replays-of-the-last-answers-differ` failed before, and the model no longer excuses any result.
+Five other scenarios lost their stage with that.
 
-  No rule for recovery can close it. Take two runs with the same entries and the same power cut. In one the ledgers go wrong at the restart, and in the other they have decided that way all along.
-  The answers differ, but if nothing that depends on them was synced first, the disks and the replays are the same. A rule that refuses the first run must refuse the second, which is an ordinary power cut.
-  So a digest must be synced before the answer leaves. Demanding two equal replays would miss the second scenario, and would stop a shard whose other folder is damaged until a copy ends.
-  Syncing the digest with its own entry would put the ledger's work before every sync, and needs a new format of the log. Neither of those was built.
-  A trial of the second commit passed both scenarios with 100 seeds.
+| Scenario | Why | Now |
+| --- | --- | --- |
+| `rule-5-voters-clock-from-before-a-suspension` | Its planted bug still closes slots at the old time, but the peers' clocks are heard before a record can be made, so no answer shows it. Other delays, and a voter that returns sooner, did not help. | It also forbids closing such a slot. |
+| `bad-steering-is-no-excuse` | With one seed, its planted bug put no requests out of order. | The wall clocks are 80 ms apart for 40. |
+| `rule-18-short-epoch-ends-no-copy` | With one seed, the restarted replica's log had room for the cut. | The log has 112 KiB for 128. |
+| `restarted-member-forgets-who-has-the-feed` | With one seed, the restarted replica won the race for the next epoch. | It starts only once the recruit has won. |
+| `stopped-holder-of-the-feed-looks-erased` | With one seed, the whole feed had been fetched before the drain. | The drain comes 500 ms sooner. |
+
+**Cost.** An answer takes a second commit: up to a slot, a sync and a round trip. At the peak [the median rose from about 7 ms to 8.3 or more](../runs/cost-of-the-fixes-since-0.3.md). Between sites, an answer takes up to two round trips for one.
+Before finalizing there are no records, and an answer waits up to a slot for the match. Each entry's results are hashed once more, and take 21 bytes more of the log.
+Sparse traffic makes up to twice as many entries, but never more than one in a slot, which the default `witness_bytes` allows for.
+So a log or a witness that was sized for sparse traffic fills up to twice as fast, and a gap in the feed of such a time takes longer to fill: by 30% in one scenario.
+
+**What is left.** Each of these takes a faulty replay and a further fault at once, or a single copy.
+
+- With a `min_copies` of 1, a shard's sole member answers up to 100 ms before the record is made. Its answers rest on one machine in any case.
 - If a result's check cannot come, as the log stands still or is full, the replica stores it unchecked. It still gives it to no reader as a member.
 - A lone replica whose memory is wrong gives wrong answers, as nobody else has a ledger. The next replay now shows that, and the runbook's "A replay differs" says what to do.

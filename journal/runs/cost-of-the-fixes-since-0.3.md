@@ -2,7 +2,7 @@
 
 **Answer.** At `ebf69e7d` the median latency was about 0.2 ms higher, p99 about 0.7 ms, and the nodes used about 2% more cores. At `5a126ec3` all ranges overlap, but one run had a p99 of 53 ms, which was not traced. Every check of answers and balances was clean.
 
-**Date.** 2027-01-09. **Status.** The figures stand for a whole shard. A shard that runs beside a witness now takes a second commit for each answer, and that was not timed. Neither were card events and the edge.
+**Date.** 2027-01-09. **Status.** Every answer now takes a second commit, so the third set is the one that stands: its median is over 1 ms higher. A shard beside a witness was not timed. Neither were sites, card events and the edge.
 
 Each set ran on a fresh virtual machine with 32 cores of an AMD EPYC, with release builds of `33a85660` and of the fixes in turn. The rows are in the order of the runs.
 

@@ -5,7 +5,7 @@
 //! and fetched like the rest of the log, and every replay is held to it. Nothing is recorded before it is matched, or a wrong
 //! replica could make the log contradict the sound ones.
 //!
-//! A result is *checked*, and may leave, once every member has its digest: a replica by matching it, a witness by syncing its record.
+//! A result is *checked*, and may leave, once every member has synced its record. Before version 16, a match is enough.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -35,13 +35,12 @@ impl Agreement {
     /// For the member `me`, as the epoch of `configuration` begins.
     pub fn new(configuration: &Configuration, me: ReplicaId) -> Self {
         let (members, has_records) = (configuration.member_set(), configuration.version >= Version::CHECKED);
-        let is_unmatched = members.replicas().len() == 1 && configuration.settings.min_copies > 1;
         let is_first = members.replicas().iter().next() == Some(me);
         Self {
             applied: members.replicas().iter().map(|it| (it, None)).collect(),
             unmatched: BTreeMap::new(),
             unrecorded: (has_records && is_first && !configuration.is_interim()).then(VecDeque::new),
-            needs_record: has_records && (is_unmatched || !members.witnesses().is_empty()),
+            needs_record: has_records && (members.len() > 1 || configuration.settings.min_copies > 1),
             cut: configuration.last_cut().slot,
         }
     }

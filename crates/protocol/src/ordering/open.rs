@@ -2,13 +2,14 @@
 //!
 //! Each member's sequencer closes a slot and sends its commands to the others. Each member merges the frames into an
 //! entry, and confirms it once it is on disk. When all have confirmed the same digest the entry is committed. They apply
-//! it, and tell each sequencer the digest of its commands' results, which it compares with its own before it answers.
+//! it, and tell each sequencer the digest of its commands' results, which it compares with its own. It answers once a
+//! later entry, which [records](crate::ordering::agreement) those results, is committed too.
 //!
 //! A member with time to spare applies the entry while its disk syncs it, and sends that digest together with its
 //! confirmation. The sequencer's comparison is then the commit, one hop sooner.
 //!
-//! A witness takes the same part, except that it has no sequencer and no results. Its confirmation counts towards the
-//! commit, and a sequencer then awaits that of the entry which [records](crate::ordering::agreement) its results.
+//! A witness takes the same part, except that it has no sequencer and no results. Its confirmation counts towards each
+//! commit.
 //!
 //! Sealing drops this whole value, and with it every means to confirm or answer anything more in the epoch.
 

@@ -107,7 +107,7 @@ struct Frame {
     slot: Slot,
     /// Whether its epoch had no other replica.
     was_alone: bool,
-    /// Whether some member's word says nothing of the results, which must then be [checked](crate::ordering::agreement) as well.
+    /// Whether every member's word is not enough, and the results must be [checked](crate::ordering::agreement) as well.
     needs_check: bool,
     batches: Vec<Queued>,
     cost: usize,
@@ -294,7 +294,7 @@ impl Sequencer {
             epoch: self.epoch,
             slot,
             was_alone: members.replicas().len() == 1,
-            needs_check: !members.witnesses().is_empty() && !Bug::AnswerWithoutWitness.is_planted(),
+            needs_check: members.len() > 1 && !Bug::AnswerWithoutWitness.is_planted(),
             batches,
             cost,
             awaited: if Bug::AnswerWithoutWitness.is_planted() { members.replicas() } else { members },

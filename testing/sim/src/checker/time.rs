@@ -72,6 +72,7 @@ pub struct LedgerTime {
     /// The lead of the latest slot, without the clock layer's error.
     lead: i64,
     greatest_lead: i64,
+    greatest_lag: i64,
     /// The greatest distance of a slot from true time, either way.
     error: u64,
 }
@@ -91,7 +92,8 @@ impl LedgerTime {
         (self.lead, self.error) = (lead - injected, self.error.max(lead.unsigned_abs()));
         self.injected = self.injected.max(injected);
         let most = self.vouched + self.injected + SLACK_NANOS;
-        self.greatest_lead = self.greatest_lead.max(lead);
+        (self.greatest_lead, self.greatest_lag) =
+            (self.greatest_lead.max(lead), self.greatest_lag.max(-lead));
         let is_steered = lead <= most || self.has_bad_monotonic_clock;
         demand!(is_steered, LedgerTime, "{who:?} is {lead} ns ahead, but two clocks vouch for only {most}");
         Ok(())
@@ -119,6 +121,11 @@ impl LedgerTime {
     /// How far any slot has been ahead.
     pub fn greatest_lead(&self) -> Duration {
         Duration::from_nanos(self.greatest_lead.max(0) as u64)
+    }
+
+    /// How far any slot has been behind.
+    pub fn greatest_lag(&self) -> Duration {
+        Duration::from_nanos(self.greatest_lag as u64)
     }
 
     /// The greatest lead of any slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.

@@ -382,6 +382,8 @@ pub enum Forbidden {
     Skew,
     /// A slot has been closed that was further than this ahead of the true time.
     Lead { over: Duration },
+    /// The same for one that was behind it.
+    Lag { over: Duration },
     /// A request is decided.
     Decisions,
     /// A gateway is told that a request was refused for want of service or is unknown, or waits longer than this for its answer.

@@ -563,6 +563,10 @@ impl<'a> Player<'a> {
                 let lead = world.checker.time.greatest_lead();
                 demand!(lead <= **over, Forbidden, "ledger time was {lead:?} ahead");
             }
+            Forbidden::Lag { over } => {
+                let lag = world.checker.time.greatest_lag();
+                demand!(lag <= **over, Forbidden, "ledger time was {lag:?} behind");
+            }
             Forbidden::Decisions => {
                 let bad = world.checker.at_nodes.attempts()[ban.attempts..].iter().find(|it| it.is_decided());
                 demand!(bad.is_none(), Forbidden, "{bad:?}");

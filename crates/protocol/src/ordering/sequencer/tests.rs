@@ -100,6 +100,7 @@ fn an_answer_waits_for_every_member_and_for_the_clock_to_pass_its_slot() {
     scene.accept(0, 1, 7);
     scene.frame(7);
     scene.confirm(ME, 7);
+    scene.sequencer.handle_checked(Slot(7));
     assert!(scene.release(100).is_empty());
     scene.confirm(PEER, 7);
     assert!(scene.release(7).is_empty());
@@ -117,6 +118,8 @@ fn each_epoch_that_ends_while_resending_halves_what_is_in_flight_and_answers_rai
     }
     assert_eq!([1, 2].map(|slot| scene.frame(slot)), [vec![1], vec![]]);
     [ME, PEER].into_iter().for_each(|member| scene.confirm(member, 1));
+    assert_eq!(scene.release(3), [], "its results have yet to be checked");
+    scene.sequencer.handle_checked(Slot(1));
     assert_eq!(scene.release(3), [1]);
     assert_eq!(scene.frame(3), [2, 3]);
 }

@@ -2,9 +2,6 @@
 //!
 //! What is matched, recorded and checked is decided by the shipped [`Agreement`]. The other models show that members have one
 //! log, and that a cut keeps what is committed, so here the log is one list. Whenever an epoch ends, either replica may restart.
-//!
-//! Two replicas without a witness answer before the record is made. Until then only their memory has the digest, so such a result
-//! is [excused](State::excuse_forgotten) if no member of the next epoch has kept running with it. No other result ever is.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -48,9 +45,7 @@ pub struct State {
     epoch: u8,
     members: [bool; 2],
     replicas: [Replica; 2],
-    has_witness: bool,
-    /// Each with whether its epoch had a witness.
-    left: Vec<(Decided, bool)>,
+    left: Vec<Decided>,
     has_recorded_alone: bool,
 }
 
@@ -88,8 +83,6 @@ impl Results {
             replica.agreement = members[it].then(|| Agreement::new(&configuration, id(it)));
             replica.inbox.clear();
         }
-        state.has_witness = has_witness;
-        state.excuse_forgotten();
     }
 }
 
@@ -112,16 +105,6 @@ impl Replica {
 }
 
 impl State {
-    fn excuse_forgotten(&mut self) {
-        self.left.retain(|(result, had_witness)| {
-            let remembers =
-                |it: usize| self.members[it] && self.replicas[it].decided().any(|own| own == *result);
-            *had_witness
-                || (0..2).any(remembers)
-                || self.log.iter().flatten().flatten().any(|it| it == result)
-        });
-    }
-
     /// `Node::check_results`. Whatever is checked leaves at once.
     fn check(&mut self, me: usize) -> Option<()> {
         let replica = &mut self.replicas[me];
@@ -143,10 +126,8 @@ impl State {
         let (replica, settled) = (&self.replicas[me], Slot(settled as u64));
         let checked =
             replica.agreement.as_ref()?.checked(awaited.map_or(settled, |it| Slot(it.slot.0 - 1)), settled);
-        self.left.extend(
-            replica.decided().filter(|it| it.slot <= checked.min(settled)).map(|it| (it, self.has_witness)),
-        );
-        self.left.sort_by_key(|&(it, had_witness)| (it.slot, it.digest, had_witness));
+        self.left.extend(replica.decided().filter(|it| it.slot <= checked.min(settled)));
+        self.left.sort_by_key(|it| (it.slot, it.digest));
         self.left.dedup();
         Some(())
     }
@@ -160,16 +141,7 @@ impl Model for Results {
         let replicas =
             [(); 2].map(|()| Replica { applied: Vec::new(), agreement: None, inbox: VecDeque::new() });
         let (log, left, members) = Default::default();
-        vec![State {
-            log,
-            committed: 0,
-            epoch: 0,
-            members,
-            replicas,
-            left,
-            has_witness: false,
-            has_recorded_alone: false,
-        }]
+        vec![State { log, committed: 0, epoch: 0, members, replicas, left, has_recorded_alone: false }]
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
@@ -220,7 +192,7 @@ impl Model for Results {
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
             Property::always(ONE_RESULT, |_, state: &State| {
-                state.left.windows(2).all(|it| it[0].0.slot != it[1].0.slot || it[0].0 == it[1].0)
+                state.left.windows(2).all(|it| it[0].slot != it[1].slot || it[0] == it[1])
             }),
             Property::always(SOUND_GOES_ON, |_, state: &State| !state.has_recorded_alone),
             Property::sometimes("every result leaves", |_, state: &State| state.left.len() == COMMANDS),
