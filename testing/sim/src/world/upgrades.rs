@@ -7,7 +7,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::datagram::Header;
-use types::{Admission, Configuration, NodeId, NodeSet, ShardId, Slot, Version, VersionState, Versions};
+use types::{
+    Admission, Configuration, Epoch, NodeId, NodeSet, ShardId, Slot, Version, VersionState, Versions,
+};
 
 use super::host::Pid;
 use super::nemesis::Move;
@@ -29,8 +31,8 @@ pub struct Upgrade {
     old: BTreeMap<NodeId, Admission>,
     /// The record that `upgrade --finalize` has read, whom it has yet to ask, and whether all so far can follow.
     survey: Option<(VersionState, NodeSet, bool)>,
-    /// The last slot under the old version, for each shard that has left it.
-    cuts: BTreeMap<ShardId, Slot>,
+    /// The last slot under the old version and the first epoch under the new, for each shard that has left it.
+    cuts: BTreeMap<ShardId, (Slot, Epoch)>,
 }
 
 impl Upgrade {
@@ -146,19 +148,22 @@ impl World {
                 Membership,
                 "epoch {epoch} has version {version}, but {unmarked:?} could go back"
             );
-            self.upgrade.cuts.entry(old.shard).or_insert(cut);
+            self.upgrade.cuts.entry(old.shard).or_insert((cut, epoch));
             if self.upgrade.cuts.len() == usize::from(self.grid().shards) {
-                self.checker.terms.finalized_by_slot = self.upgrade.cuts.values().map(|it| it.0).max();
+                self.checker.terms.finalized_by_slot = self.upgrade.cuts.values().map(|(cut, _)| cut.0).max();
             }
         }
         Ok(())
     }
 
-    /// No old program has logged an entry under the new rules.
+    /// No old program has logged an entry under the new rules. What it has past the cut from an earlier epoch is under the old ones.
     pub(super) fn check_old_releases(&self) -> Step {
         for &node in self.upgrade.old.keys().filter(|_| !self.upgrade.cuts.is_empty()) {
             let is_past = |it: protocol::Status| {
-                self.upgrade.cuts.get(&it.shard).is_some_and(|&cut| it.durable.slot > cut)
+                self.upgrade
+                    .cuts
+                    .get(&it.shard)
+                    .is_some_and(|&(cut, first)| it.epoch >= first && it.durable.slot > cut)
             };
             demand!(
                 !self.status(node).is_some_and(is_past),
