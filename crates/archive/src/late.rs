@@ -66,7 +66,7 @@ impl Archive {
 fn records(view: &View, requests: &[(Request, &Decision)]) -> Result<Vec<Record>> {
     let own = view.records(&Vec::from_iter(requests.iter().map(|(it, _)| (it.account, it.id))))?;
     let record = |((request, _), changes): (_, Vec<_>)| Record {
-        hold: LateStep::also_needs(&request, &changes),
+        hold: LateStep::also_needs(&request, &changes).and_then(RequestId::if_given),
         changes,
     };
     let mut records: Vec<_> = requests.iter().copied().zip(own).map(record).collect();
