@@ -1,7 +1,7 @@
 //! `clockwork restart`. Each node or router drains and then executes its program again, so whatever supervises it sees one
 //! process throughout, and no login to its host is needed.
 
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
@@ -14,8 +14,11 @@ use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
 use super::voters;
-use super::wait::{Timeout, expect_whole_around};
+use super::wait::{Timeout, expect_standbys_around, expect_whole_around};
 use crate::cluster_file::{ClusterFile, select_processes};
+
+/// A sound path has passed its trials by then.
+const TIME_FOR_STANDBYS: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 #[command(
@@ -73,7 +76,12 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
 }
 
 fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout, older_feed: OlderFeed) -> anyhow::Result<()> {
-    let until_whole = || timeout.until(|| expect_whole_around(cluster, node));
+    let until_whole = || {
+        timeout.until(|| expect_whole_around(cluster, node))?;
+        // A restart may be the cure for a standby's path. Whether a node can go without one is weighed below.
+        _ = timeout.at_most(TIME_FOR_STANDBYS).until(|| expect_standbys_around(cluster, node));
+        anyhow::Ok(())
+    };
     until_whole()?;
     if node.is_router() {
         wait_for_another_router(cluster, NodeSet::only(node))?;

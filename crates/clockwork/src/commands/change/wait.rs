@@ -46,7 +46,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     args.older_feed.wait_until_whole(&cluster, args.timeout)?;
     // The wait for the feed may have taken minutes, so this looks at everything again.
     args.timeout.until(|| {
-        expect_whole(&cluster)?;
+        let reports = expect_whole_among(&cluster, cluster.grid.processes())?;
+        expect_a_standby(&cluster, &reports)?;
+        expect_every_standby(&cluster, &reports)?;
         voters::expect_all_serve(&cluster)?;
         expect_nothing_to_cure(&cluster)
     })?;
@@ -138,15 +140,49 @@ fn expect_nothing_to_cure(cluster: &Cluster) -> anyhow::Result<()> {
 
 /// Whether every node and router serves and means to go on, every node is a member, every spare stands by, and gateways can reach every shard
 /// wherever they connect.
-pub fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
-    expect_whole_among(cluster, cluster.grid.processes())
+fn expect_whole(cluster: &Cluster) -> anyhow::Result<()> {
+    let reports = expect_whole_among(cluster, cluster.grid.processes())?;
+    expect_a_standby(cluster, &reports)
 }
 
-/// The same of `process` and of those that do its work while it is away: a replica's peers, or the other routers. A spare
-/// without a replica needs the idle spares, and the replicas of each shard that relies on it or is short of members.
+/// The same of `process` and of those that do its work while it is away, but for their standbys.
 pub fn expect_whole_around(cluster: &Cluster, process: NodeId) -> anyhow::Result<()> {
+    expect_whole_among(cluster, around(cluster, process)?).map(drop)
+}
+
+/// Whether they are whole, and their shards have standbys too.
+pub fn expect_standbys_around(cluster: &Cluster, process: NodeId) -> anyhow::Result<()> {
+    expect_a_standby(cluster, &expect_whole_among(cluster, around(cluster, process)?)?)
+}
+
+fn expect_a_standby(cluster: &Cluster, reports: &[(NodeId, ProcessReport)]) -> anyhow::Result<()> {
+    for status in reports.iter().filter_map(|(_, it)| it.status.as_ref()) {
+        let lacks_spare = cluster.grid.spares > 0 && status.standbys.is_empty();
+        ensure!(!lacks_spare, "no spare stands by for shard {}", status.shard.0);
+    }
+    Ok(())
+}
+
+/// Whether each replica can count on every spare that says it stands by for its shard.
+fn expect_every_standby(cluster: &Cluster, reports: &[(NodeId, ProcessReport)]) -> anyhow::Result<()> {
+    for (node, status) in reports.iter().filter_map(|(node, it)| Some((*node, it.status.as_ref()?))) {
+        let idle = reports.iter().filter(|(_, it)| it.stands_by_for(status.shard)).map(|(spare, _)| *spare);
+        let unheard = idle.collect::<NodeSet>() - status.standbys;
+        ensure!(
+            unheard.is_empty(),
+            "{} cannot count on {} as a standby; check the network between them",
+            cluster.grid.name(node),
+            names(cluster, unheard)
+        );
+    }
+    Ok(())
+}
+
+/// A replica's peers, or the other routers. A spare without a replica needs the idle spares, and the replicas of each shard that
+/// relies on it or is short of members.
+fn around(cluster: &Cluster, process: NodeId) -> anyhow::Result<NodeSet> {
     let grid = cluster.grid;
-    let around = match admin::process_status(cluster, process)?.status {
+    Ok(match admin::process_status(cluster, process)?.status {
         Some(status) => status.roster | NodeSet::only(process),
         None if process.is_router() => grid.router_ids(),
         None => {
@@ -158,11 +194,11 @@ pub fn expect_whole_around(cluster: &Cluster, process: NodeId) -> anyhow::Result
             let lineups = configurations.iter().map(|it| Lineup::recorded(it, grid));
             lineups.filter(does_without).fold(grid.with_disks(), |around, it| around - it.roster - it.members)
         }
-    };
-    expect_whole_among(cluster, around)
+    })
 }
 
-fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
+/// Returns the reports of those.
+fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<Vec<(NodeId, ProcessReport)>> {
     let grid = cluster.grid;
     let reports = survey(grid.processes(), |process| admin::process_status(cluster, process));
     let reports = reports.into_iter().filter(|(id, it)| among.contains(*id) || it.is_ok());
@@ -196,16 +232,6 @@ fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
                 "shard {} still has a replica that the cluster file lacks",
                 status.shard.0
             );
-            let lacks_spare = grid.spares > 0 && status.standbys.is_empty();
-            ensure!(!lacks_spare, "no spare stands by for shard {}", status.shard.0);
-            let idle = inside().filter(|(_, it)| it.stands_by_for(status.shard)).map(|(spare, _)| *spare);
-            let unheard = idle.collect::<NodeSet>() - status.standbys;
-            ensure!(
-                unheard.is_empty(),
-                "{} cannot count on {} as a standby; check the network between them",
-                grid.name(*process),
-                names(cluster, unheard)
-            );
         }
         let takes_gateways = grid.is_entry_point(*process) && (status.is_some() || !process.is_spare());
         if !takes_gateways || !(is_inside || *is_serving) {
@@ -222,5 +248,5 @@ fn expect_whole_among(cluster: &Cluster, among: NodeSet) -> anyhow::Result<()> {
             names(cluster, unheard)
         );
     }
-    Ok(())
+    Ok(reports.into_iter().filter(|(process, _)| among.contains(*process)).collect())
 }
