@@ -18,7 +18,7 @@ use std::path::{Path, PathBuf};
 use crate::Damage;
 use crate::folder::{Identity, Kept, Manifest, Run, Start, Unreadable};
 use crate::ledger::Ledger;
-use crate::types::{Configuration, Epoch, Point, ReplicaId, ShardId, Slot};
+use crate::types::{Configuration, Digest, Epoch, Point, ReplicaId, ShardId, Slot};
 
 /// The first configuration of a restored cluster's folders, which are filled in that very epoch.
 const RESTORED_EPOCH: Epoch = Epoch(1);
@@ -41,7 +41,7 @@ pub enum Refusal {
     NoFolder(u16),
     #[error("{name} may have the last answers of shard {shard}, and {lack}; put that back")]
     Missing { shard: u16, name: String, lack: String },
-    #[error("{} and {} have different histories; move away the folder that was given up", .0.display(), .1.display())]
+    #[error("{} and {} have different histories; move away the folder that was given up, or whose state is wrong", .0.display(), .1.display())]
     Forked(PathBuf, PathBuf),
     #[error(
         "the folders of shard {shard} may lack some of its answers: {why}; put back the disks that have them, or restore a backup"
@@ -389,6 +389,8 @@ impl Settled {
         feed: &mut impl FnMut(Vec<u8>) -> Result<(), E>,
     ) -> Result<Ledger, Stop<E>> {
         let (mut ledger, mut blocks) = (start.load(&self.configuration)?, Vec::new());
+        self.compare(start.point(), || start.checkpoint.image.digest, start)
+            .map_err(|it| Stop::Caller(it.into()))?;
         let mut runs = self.runs_after(ledger.applied().slot).into_iter();
         while let Some((end, run)) = runs.next().filter(|_| ledger.applied().slot < through) {
             let before = ledger.applied();
@@ -397,7 +399,8 @@ impl Settled {
                     return Ok(());
                 }
                 ledger.apply(&entry, Some(&mut blocks));
-                self.compare(&ledger, start).map_err(|fork| Stop::Caller(fork.into()))?;
+                self.compare(ledger.applied(), || ledger.state_digest(), start)
+                    .map_err(|fork| Stop::Caller(fork.into()))?;
                 if blocks.len() >= FEED_BYTES {
                     feed(std::mem::take(&mut blocks)).map_err(Stop::Caller)
                 } else {
@@ -412,10 +415,10 @@ impl Settled {
         Ok(ledger)
     }
 
-    /// Rule 4: a checkpoint of the very entry that `ledger` has reached from `start` must have the same state.
-    fn compare(&self, ledger: &Ledger, start: &Start) -> Result<(), Refusal> {
-        let mut here = self.starts.iter().filter(|other| other.point() == ledger.applied()).peekable();
-        let digest = here.peek().map(|_| ledger.state_digest());
+    /// Rule 4: a checkpoint of the very entry that the replay from `start` has `reached` must have the same `state`.
+    fn compare(&self, reached: Point, state: impl FnOnce() -> Digest, start: &Start) -> Result<(), Refusal> {
+        let mut here = self.starts.iter().filter(|other| other.point() == reached).peekable();
+        let digest = here.peek().map(|_| state());
         let other = here.find(|other| Some(other.checkpoint.image.digest) != digest);
         other.map_or(Ok(()), |other| Err(Refusal::Forked(start.folder.clone(), other.folder.clone())))
     }
