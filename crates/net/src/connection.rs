@@ -60,7 +60,7 @@ impl Connection {
 
     /// Sends `request` and waits for the reply, both within one timeout.
     pub fn call<R: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<R, NetError> {
-        self.call_by(Instant::now() + self.terms.timeout, request, &mut || {})
+        self.call_by(Instant::now() + self.terms.timeout, request, &mut || true)
     }
 
     /// Says who is at the other end, and gives keys that only the two ends have.
@@ -92,7 +92,7 @@ impl Connection {
         self.stream.deadline = Instant::now() + self.terms.timeout;
         // An upgrade may have been finalized since the greetings. The caller learns that when it connects again.
         Mismatch::check(self.greeting().speaks, versions::in_use())?;
-        self.read_message(self.terms.request_bytes(), &mut || {})
+        self.read_message(self.terms.request_bytes(), &mut || true)
     }
 
     pub(crate) fn dial_by(
@@ -147,7 +147,7 @@ impl Connection {
         &mut self,
         deadline: Instant,
         request: &impl Serialize,
-        on_bytes: &mut dyn FnMut(),
+        on_bytes: &mut dyn FnMut() -> bool,
     ) -> Result<R, NetError> {
         self.stream.deadline = deadline;
         self.write_message(request)?;
@@ -171,7 +171,7 @@ impl Connection {
     fn read_message<M: DeserializeOwned>(
         &mut self,
         limit: usize,
-        on_bytes: &mut dyn FnMut(),
+        on_bytes: &mut dyn FnMut() -> bool,
     ) -> Result<M, NetError> {
         let length = u32::from_le_bytes(self.take_array()?);
         let length = within(limit, length as usize)?;
@@ -182,18 +182,20 @@ impl Connection {
     }
 
     fn take_array<const N: usize>(&mut self) -> Result<[u8; N], NetError> {
-        self.wait_for(N, &mut || {})?;
+        self.wait_for(N, &mut || true)?;
         let taken = *self.arrived.first_chunk().expect("that many have arrived");
         self.arrived.drain(..N);
         Ok(taken)
     }
 
-    fn wait_for(&mut self, count: usize, on_bytes: &mut dyn FnMut()) -> Result<(), NetError> {
+    fn wait_for(&mut self, count: usize, on_bytes: &mut dyn FnMut() -> bool) -> Result<(), NetError> {
         let mut buffer = [0; READ_BYTES];
         while self.arrived.len() < count {
             let read @ 1.. = self.stream.read(&mut buffer)? else { return Err(NetError::Closed) };
             self.session.receive(&buffer[..read], |bytes| self.arrived.extend_from_slice(bytes))?;
-            on_bytes();
+            if !on_bytes() && self.arrived.len() < count {
+                return Err(NetError::TimedOut);
+            }
         }
         Ok(())
     }

@@ -67,14 +67,14 @@ impl<A: Destination> Link<A> {
 
     /// Sends `request` and waits for the reply. One timeout covers connecting too, but not the first lookup of a name.
     pub fn call<R: DeserializeOwned>(&mut self, request: &impl Serialize) -> Result<R, NetError> {
-        self.call_watching(request, &mut || {})
+        self.call_watching(request, &mut || true)
     }
 
-    /// The same, and calls `on_bytes` whenever more of a long reply has come.
+    /// The same, and calls `on_bytes` whenever more of a long reply has come. The call times out unless that says to go on.
     pub fn call_watching<R: DeserializeOwned>(
         &mut self,
         request: &impl Serialize,
-        on_bytes: &mut dyn FnMut(),
+        on_bytes: &mut dyn FnMut() -> bool,
     ) -> Result<R, NetError> {
         let deadline = Instant::now() + self.terms.timeout;
         if let Some(kept) = self.kept.take() {
@@ -117,7 +117,7 @@ impl<A: Destination> Link<A> {
         mut connection: Connection,
         deadline: Instant,
         request: &impl Serialize,
-        on_bytes: &mut dyn FnMut(),
+        on_bytes: &mut dyn FnMut() -> bool,
     ) -> Result<R, NetError> {
         thread::sleep(self.added_round_trip / 2);
         let reply = connection.call_by(deadline, request, on_bytes)?;

@@ -121,6 +121,7 @@ pub(crate) fn open_queue(
                 reported = Instant::now();
                 inbox.post(Input::ReplyProgress(life, call));
             }
+            true
         };
         // A source that thaws should get the calls that matter now, not those that piled up meanwhile.
         let reply =
@@ -183,7 +184,7 @@ fn call_source(
     source: NodeId,
     link: &mut Link<TransferPort>,
     request: PeerRequest,
-    on_bytes: &mut dyn FnMut(),
+    on_bytes: &mut dyn FnMut() -> bool,
 ) -> Option<TransferReply> {
     let reply = link.call_watching(&PeerCall::Transfer(request), on_bytes);
     match reply.inspect_err(|error| tracing::debug!("a call to node {} failed: {error}", source.0)).ok()? {

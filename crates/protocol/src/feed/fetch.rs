@@ -29,6 +29,11 @@ impl Fetch {
         Self { source, call: cx.call(source, request), made: cx.awake, pieces: Vec::new() }
     }
 
+    /// The call that it waits for, and when that was made.
+    pub fn awaited(&self) -> (CallId, Moment) {
+        (self.call, self.made)
+    }
+
     /// Whether its reply has long stood still.
     pub fn is_overdue(&self, cx: &Context) -> bool {
         cx.silence_of(self.call, self.made) > cx.timing.hung * 5

@@ -11,11 +11,12 @@ use types::feed::{Ranges, Run};
 use types::planted::Bug;
 use types::{Epoch, ReplicaId, ReplicaSet, Slot};
 
-use super::fetch::{Fetch, Fetched};
+use super::fetch::Fetched;
+use super::race::{Race, Winner};
 use super::survey::Survey;
 use super::{BETWEEN_SEARCHES, repair_bytes_per_s};
 use crate::context::{Context, Pace};
-use crate::{CallId, Event, TransferReply, TransferRequest};
+use crate::{CallId, Event, TransferReply};
 
 /// A joiner does without a replica whose calls fail in so many rounds in a row that gain nothing, or one such would keep it out for ever.
 const MOST_FAILED_ROUNDS: u8 = 5;
@@ -41,7 +42,7 @@ enum Step {
     Looked,
     Surveying(Survey),
     Choosing,
-    Fetching(Fetch),
+    Fetching(Race),
     Storing,
 }
 
@@ -57,6 +58,8 @@ pub struct Gaps {
     origin: Slot,
     /// Those that have answered in this round, and have not failed it since.
     sources: ReplicaSet,
+    /// It is asked first, until the next rest.
+    winner: Option<Winner>,
     /// The last entry that this round has asked for. It goes on with older ones.
     asked_for: Slot,
     /// Whether every replica that it heard answered the last survey, if there has been one.
@@ -82,6 +85,7 @@ impl Gaps {
             unheard: ReplicaSet::EMPTY,
             origin,
             sources: ReplicaSet::EMPTY,
+            winner: None,
             asked_for: Slot::NEVER,
             is_informed: None,
             has_had_round: false,
@@ -186,7 +190,8 @@ impl Gaps {
             }
             (Step::Choosing, Some(heard)) => self.fetch_next(cx, heard),
             (Step::Looked | Step::Choosing, None) => self.rest(cx),
-            (Step::Fetching(fetch), _) if fetch.is_overdue(cx) => self.rest(cx),
+            (Step::Fetching(race), _) if race.is_lost(cx) => self.rest(cx),
+            (Step::Fetching(race), Some(_)) => race.advance(cx),
             _ => {}
         }
     }
@@ -195,10 +200,13 @@ impl Gaps {
         let offers = self.theirs.iter().filter(|&(&peer, _)| (self.sources & heard).contains(peer));
         let ends =
             offers.flat_map(|(&peer, theirs)| self.own.lacking_of(theirs).map(move |it| (it.through, peer)));
-        match ends.filter(|&(end, _)| end < self.asked_for).max() {
+        let ends = Vec::from_iter(ends.filter(|&(end, _)| end < self.asked_for));
+        let has_won = |peer| self.winner.is_some_and(|it| it.source == peer);
+        match ends.iter().copied().max_by_key(|&(end, peer)| (end, has_won(peer), peer)) {
             Some((end, source)) if self.pace.allows(cx.awake) => {
                 self.asked_for = end;
-                self.step = Step::Fetching(Fetch::new(cx, source, TransferRequest::Feed(end)));
+                let holders: ReplicaSet = ends.iter().filter(|it| it.0 == end).map(|it| it.1).collect();
+                self.step = Step::Fetching(Race::new(cx, end, source, holders.without(source), self.winner));
             }
             Some(_) => {}
             None => {
@@ -219,8 +227,8 @@ impl Gaps {
     pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&TransferReply>) {
         match &mut self.step {
             Step::Surveying(survey) => survey.handle_reply(call, reply),
-            Step::Fetching(fetch) => match fetch.handle_reply(cx, call, reply) {
-                Some(Fetched::Blocks(blocks)) => {
+            Step::Fetching(race) => match race.handle_reply(cx, call, reply, &mut self.winner) {
+                Some((_, Fetched::Blocks(blocks))) => {
                     let rate = if self.is_hurried {
                         cx.config.tuning.copy_bytes_per_s
                     } else {
@@ -230,10 +238,12 @@ impl Gaps {
                     self.step = Step::Storing;
                     cx.run(Job::RepairFeed { gap: self.asked_for, blocks });
                 }
-                Some(outcome @ (Fetched::Gone | Fetched::Failed)) => {
+                Some((source, outcome @ (Fetched::Gone | Fetched::Failed))) => {
                     self.has_failure |= matches!(outcome, Fetched::Failed);
-                    self.sources = self.sources.without(fetch.source);
-                    (self.step, self.asked_for) = (Step::Choosing, self.asked_for.next());
+                    self.sources = self.sources.without(source);
+                    if race.is_lost(cx) {
+                        (self.step, self.asked_for) = (Step::Choosing, self.asked_for.next());
+                    }
                 }
                 None => {}
             },
@@ -252,7 +262,7 @@ impl Gaps {
     }
 
     fn rest(&mut self, cx: &Context) {
-        self.step = Step::Resting;
+        (self.step, self.winner) = (Step::Resting, None);
         self.pace.rest_until(cx.awake + BETWEEN_SEARCHES);
     }
 }
@@ -260,7 +270,7 @@ impl Gaps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Action;
+    use crate::{Action, TransferRequest};
 
     fn with_run(after: u64, through: u64) -> Ranges {
         Ranges { runs: vec![Run { after: Slot(after), through: Slot(through) }], ..Ranges::default() }
@@ -335,7 +345,7 @@ mod tests {
     #[test]
     fn a_file_is_awaited_for_as_long_as_it_keeps_coming() {
         let mut cx = Context::example();
-        let fetch = Fetch::new(&mut cx, ReplicaId(1), TransferRequest::Feed(Slot(100)));
+        let fetch = Race::new(&mut cx, Slot(100), ReplicaId(1), ReplicaSet::EMPTY, None);
         let Some(Action::Call { call, .. }) = cx.actions.pop_front() else { panic!("it asks") };
         let (mut gaps, none) =
             (Gaps { step: Step::Fetching(fetch), ..Gaps::new(Slot(0)) }, ReplicaSet::EMPTY);
@@ -346,6 +356,57 @@ mod tests {
             assert_eq!(matches!(gaps.step, Step::Fetching(_)), second <= 65, "after {second} s");
             cx.note_reply_progress(if second <= 60 { call } else { CallId(call.0 + 1) });
         }
+    }
+
+    /// A joiner fetches ten files from peers that take so many seconds for a call, and fail it if that is negative.
+    /// Returns the seconds that it takes, and how many calls each peer gets.
+    fn fetch_ten_files(seconds: [i64; 3]) -> (i64, [usize; 3]) {
+        let (mut cx, peers) = (Context::example(), ReplicaSet::from_iter([1, 2, 3].map(ReplicaId)));
+        let theirs = peers.iter().map(|peer| (peer, with_run(0, 200))).collect();
+        let own = with_run(100, 200);
+        let mut gaps = Gaps { step: Step::Choosing, own, theirs, sources: peers, ..Gaps::new(Slot(0)) };
+        let gone = ReplicaSet::EMPTY;
+        let holders =
+            Holders { epoch: Epoch(1), heard: Some(peers), gone, possible: peers, is_hurried: true };
+        let (mut calls, mut asked, mut files) = (Vec::new(), [0; 3], 0);
+        for second in 0..10_000 {
+            cx.awake = cx.awake + cx.timing.hung;
+            for &(call, due, brings_file) in calls.iter().filter(|&&(_, due, _)| due >= second) {
+                cx.note_reply_progress(call);
+                if due == second {
+                    let file = Option::filter(Some(TransferReply::Part(Bytes::new())), |_| brings_file);
+                    gaps.handle_reply(&mut cx, call, file.as_ref());
+                }
+            }
+            if cx.actions.pop_front().is_some() {
+                files += 1;
+                let ranges = with_run(100 - 10 * files, 200);
+                gaps.handle_repaired(&mut cx, FeedRepair { ranges, damage: Vec::new(), has_gap: false });
+            }
+            if files == 10 {
+                return (second, asked);
+            }
+            gaps.advance(&mut cx, holders);
+            while let Some(Action::Call { call, to, .. }) = cx.actions.pop_front() {
+                let peer = usize::from(to.0) - 1;
+                asked[peer] += 1;
+                calls.push((call, second + seconds[peer].abs(), seconds[peer] > 0));
+            }
+        }
+        panic!("it never gets them");
+    }
+
+    #[test]
+    fn a_slow_source_is_left_for_the_fastest() {
+        assert_eq!(fetch_ten_files([134, 134, 1]), (10, [0, 0, 10]));
+        assert_eq!(fetch_ten_files([1, 134, 134]), (16, [10, 1, 1]));
+        assert_eq!(fetch_ten_files([134, 20, 134]), (206, [1, 10, 1]));
+    }
+
+    #[test]
+    fn a_slow_source_loses_no_time_to_others_that_are_no_better() {
+        assert_eq!(fetch_ten_files([134, 134, 134]), (1_340, [1, 1, 10]));
+        assert_eq!(fetch_ten_files([-1, -1, 134]), (1_340, [1, 1, 10]));
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod fetch;
 mod gaps;
 mod handover;
 mod past_entries;
+mod race;
 mod remake;
 mod replay;
 mod retention;

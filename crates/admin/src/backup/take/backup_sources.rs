@@ -1,4 +1,7 @@
 //! Asking whichever replica of a shard will answer, at a set rate.
+//!
+//! A replica whose reply is slow is left for the next, which may be faster. Once all have had their turn the time for a reply
+//! doubles, so the backup ends up with about the fastest, however slow that is.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -24,14 +27,20 @@ pub(super) struct LogRange {
     pub is_level: bool,
 }
 
-/// The replicas of one shard. Only the first is asked, until it fails.
+/// Each with its name.
+type Sources = VecDeque<(String, Link<Address>)>;
+
+/// The replicas of one shard. Only the first is asked, until it fails or is slow.
 pub(super) struct BackupSources {
     shard: ShardId,
-    replicas: VecDeque<(String, Link<Address>)>,
+    replicas: Sources,
     /// The spares and nodes that may have replaced one of them.
-    others: VecDeque<(String, Link<Address>)>,
+    others: Sources,
     limits: Limits,
     next_call: Instant,
+    /// The time for a reply, before any has been slow.
+    first_patience: Duration,
+    slow_calls: u32,
     splits: BTreeSet<Split>,
 }
 
@@ -45,7 +54,29 @@ impl BackupSources {
         };
         let mut replicas: VecDeque<_> = cluster.grid.search_order(shard).into_iter().map(link).collect();
         let others = replicas.split_off(replicas.len().min(cluster.grid.replicas.into()));
-        Self { shard, replicas, others, limits, next_call: Instant::now(), splits: BTreeSet::new() }
+        Self::new(shard, replicas, others, limits)
+    }
+
+    fn new(shard: ShardId, replicas: Sources, others: Sources, limits: Limits) -> Self {
+        Self {
+            shard,
+            replicas,
+            others,
+            limits,
+            next_call: Instant::now(),
+            first_patience: PEER_TERMS.timeout,
+            slow_calls: 0,
+            splits: BTreeSet::new(),
+        }
+    }
+
+    /// How often it has given up a reply that was still coming.
+    pub fn slow_calls(&self) -> u32 {
+        self.slow_calls
+    }
+
+    fn patience(&self) -> Duration {
+        self.first_patience.saturating_mul(2_u32.saturating_pow(self.slow_calls / self.replicas.len() as u32))
     }
 
     pub fn shard(&self) -> ShardId {
@@ -121,7 +152,7 @@ impl BackupSources {
         Ok(log_range)
     }
 
-    /// The first is down, or has hung up because it is no replica. Another process may have its place by now.
+    /// The first is down or slow, or has hung up because it is no replica. Another process may have its place by now.
     fn exchange_first(&mut self) {
         if let Some(other) = self.others.pop_front() {
             self.others.push_back(std::mem::replace(&mut self.replicas[0], other));
@@ -142,8 +173,13 @@ impl BackupSources {
         self.next_call = Instant::now();
         let mut outage = self.outage_from_now();
         loop {
+            let (began, patience, mut is_slow) = (Instant::now(), self.patience(), false);
             let (name, link) = &mut self.replicas[0];
-            let trouble = match link.call(&PeerCall::BackupRead(self.shard, request)) {
+            let reply = link.call_watching(&PeerCall::BackupRead(self.shard, request), &mut || {
+                is_slow = began.elapsed() > patience;
+                !is_slow
+            });
+            let trouble = match reply {
                 Ok(PeerReply::Transfer(reply)) => match open(reply) {
                     Some(opened) => return Ok(opened),
                     None => format!("{name} is not a member"),
@@ -152,6 +188,10 @@ impl BackupSources {
                 Err(error) => {
                     error.wrong_release().map_or(Ok(()), Err)?;
                     let trouble = format!("{name}: {error}");
+                    if is_slow {
+                        tracing::info!("{name} takes over {} s for a reply", patience.as_secs());
+                        (self.slow_calls, outage) = (self.slow_calls + 1, self.outage_from_now());
+                    }
                     self.exchange_first();
                     trouble
                 }
@@ -160,5 +200,69 @@ impl BackupSources {
             self.turn_to_next();
             outage.wait(&trouble)?;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{self, Read, Write};
+    use std::net::{TcpListener, TcpStream};
+
+    use net::Server;
+    use tls::fixture::Fixture;
+
+    use super::*;
+
+    fn part() -> Bytes {
+        vec![7; 4 << 20].into()
+    }
+
+    /// A replica whose link carries 16 KiB after each `pause`.
+    fn replica(fixture: &Fixture, name: &str, pause: Duration) -> (String, Link<Address>) {
+        let [near, far] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let [relay, address] = [&near, &far].map(|it| it.local_addr().unwrap());
+        let credentials = fixture.credentials(name);
+        let (identity, server) =
+            (credentials.identity().clone(), Server::new(far, PEER_TERMS, credentials, 64).unwrap());
+        thread::spawn(|| server.run(|_, _: PeerCall| Some(PeerReply::Transfer(TransferReply::Part(part())))));
+        thread::spawn(move || {
+            for mut caller in near.incoming().flatten() {
+                let mut server = TcpStream::connect(address).unwrap();
+                let [mut from, mut to] = [&caller, &server].map(|it| it.try_clone().unwrap());
+                thread::spawn(move || io::copy(&mut from, &mut to));
+                thread::spawn(move || {
+                    let mut bytes = [0; 16 << 10];
+                    while let Ok(read @ 1..) = server.read(&mut bytes)
+                        && caller.write_all(&bytes[..read]).is_ok()
+                    {
+                        thread::sleep(pause);
+                    }
+                });
+            }
+        });
+        let relay = relay.to_string().parse().unwrap();
+        (name.into(), Link::new(relay, identity, PEER_TERMS, fixture.credentials("backup")))
+    }
+
+    /// Which of two replicas with these pauses, in milliseconds, gives a part.
+    fn source_of_a_part(pauses: [u64; 2]) -> String {
+        let fixture = Fixture::default();
+        let replicas = ["r0s0", "r1s0"].into_iter().zip(pauses.map(Duration::from_millis));
+        let replicas = replicas.map(|(name, pause)| replica(&fixture, name, pause)).collect();
+        let limits = Limits { bytes_per_s: u64::MAX, longest_outage: Duration::from_secs(60) };
+        let mut sources = BackupSources::new(ShardId(0), replicas, Sources::new(), limits);
+        sources.first_patience = Duration::from_millis(50);
+        assert!(sources.part(PartId::of(&part())).unwrap() == Some(part()));
+        sources.name().into()
+    }
+
+    #[test]
+    fn a_slow_replica_is_left_for_a_fast_one() {
+        assert_eq!(source_of_a_part([200, 0]), "r1s0");
+    }
+
+    #[test]
+    fn if_every_replica_is_slow_the_faster_one_gets_the_time_that_it_needs() {
+        assert_eq!(source_of_a_part([2, 200]), "r0s0");
     }
 }

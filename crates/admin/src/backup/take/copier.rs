@@ -19,7 +19,7 @@ use crate::backup::files::Writer;
 use crate::backup::{BackupError, ShardFiles};
 
 const SEGMENT_BYTES: usize = 2 << 20;
-/// Each start finds more of its parts here already. One that needs more than this is not gaining.
+/// Each start finds more of its parts here already. One that needs more than this, and one for each slow replica that it leaves, is not gaining.
 const MOST_STARTS: u32 = 10;
 /// An idle shard takes a tenth of a second, which is no outage.
 const TIME_TO_RECORD: Duration = Duration::from_secs(2);
@@ -91,7 +91,7 @@ impl Copier {
 
     fn start(&mut self) -> Result<Draft, BackupError> {
         self.starts += 1;
-        if self.starts > MOST_STARTS {
+        if self.starts > MOST_STARTS + self.backup_sources.slow_calls() {
             return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);

@@ -10,7 +10,7 @@
 use storage::Job;
 use types::feed::{Ranges, Run};
 use types::planted::Bug;
-use types::{Epoch, ReplicaId, ReplicaSet, Slot};
+use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::{Context, Pace};
 use crate::feed::{Fetch, Fetched, Survey};
@@ -76,8 +76,9 @@ impl FeedCopy {
         matches!(self.step, Step::Done { leaves_gap: true }) && !Bug::CopierKeepsNoOldState.is_planted()
     }
 
-    pub fn is_overdue(&self, cx: &Context) -> bool {
-        matches!(&self.step, Step::Fetching(fetch) if fetch.is_overdue(cx))
+    /// The call for a file that it waits for, and when that was made.
+    pub fn awaited(&self) -> Option<(CallId, Moment)> {
+        if let Step::Fetching(fetch) = &self.step { Some(fetch.awaited()) } else { None }
     }
 
     pub fn advance(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch) {

@@ -302,7 +302,9 @@ impl Rebuild {
                 let checkpoint = checkpoint.clone();
                 self.go_on_with_whole_feed(cx, configuration, checkpoint)
             }
-            Step::Feeding(_, feed) if feed.is_overdue(cx) => self.start_over(cx),
+            Step::Feeding(_, feed) if feed.awaited().is_some_and(|(call, made)| is_overdue(call, made)) => {
+                self.start_over(cx)
+            }
             Step::Feeding(_, feed) if has_source => {
                 feed.advance(cx, self.source.expect("it has a source"), configuration.epoch)
             }
