@@ -18,6 +18,8 @@ use crate::{Cards, ListenerKind, Order};
 /// How long a request waits for an archive that does not match its shard. A running archiver takes up a new child sooner.
 const TIME_TO_MATCH: Duration = Duration::from_secs(1);
 const BETWEEN_MATCHES: Duration = Duration::from_millis(100);
+/// What both tries of a request get together, which is as much as the client gives one.
+const TIME_FOR_BOTH_TRIES: Duration = Duration::from_secs(2);
 
 /// The edge's client, held to the role of whoever is calling. The cluster holds it to the edge's own role too.
 #[derive(Clone, Debug)]
@@ -27,6 +29,8 @@ pub struct Caller(Arc<Connection>);
 #[derive(Debug)]
 pub(crate) struct Connection {
     pub client: Client,
+    /// The gateway for [modest](Share::is_modest) holders. Without TLS there is none.
+    pub reserve: Option<Client>,
     pub worker: Arc<Worker>,
     pub role: Role,
     pub share: Arc<Share>,
@@ -45,8 +49,9 @@ pub(crate) struct Sent {
     caller: Caller,
     began: Instant,
     charge: Option<Charge>,
-    /// A copy, if the edge has an archive with which to settle it.
+    /// A copy, if it may need a second try, or the edge has an archive with which to settle it.
     order: Option<Order>,
+    may_use_reserve: bool,
     deliver: oneshot::Sender<Reply>,
 }
 
@@ -54,7 +59,15 @@ impl Sent {
     /// Takes the ledger's reply, on the connection's worker.
     pub(crate) fn handle_reply(mut self, reply: Reply) {
         match (self.order.take(), reply) {
-            (Some(order), Reply::Refused(Outcome::TOO_OLD)) => {
+            (Some(order), reply @ Reply::Refused(Outcome::OVERLOADED)) if self.may_use_reserve => {
+                let waited = self.began.elapsed();
+                self.charge.iter().for_each(|charge| charge.note_end(&reply, waited));
+                let reserve = self.caller.0.reserve.as_ref().expect("the edge has one");
+                let reserve = reserve.with_timeout(TIME_FOR_BOTH_TRIES.saturating_sub(waited));
+                Self { order: Some(order.clone()), may_use_reserve: false, ..self }
+                    .submit(&reserve, order.request());
+            }
+            (Some(order), Reply::Refused(Outcome::TOO_OLD)) if self.caller.archive().is_some() => {
                 tokio::spawn(async move {
                     let reply = self.caller.settle(order).await;
                     self.end(reply);
@@ -62,6 +75,12 @@ impl Sent {
             }
             (_, reply) => self.end(reply),
         }
+    }
+
+    fn submit(self, client: &Client, request: Request<'_>) {
+        // Boxed, or the client's thread would free a large callback, under the lock of this thread's heap.
+        let (replies, sent) = (self.caller.0.worker.replies.clone(), Box::new(self));
+        client.submit(request, move |reply| _ = replies.send((sent, reply)));
     }
 
     fn end(self, reply: Reply) {
@@ -83,12 +102,17 @@ impl Caller {
 
     /// Fails unless a card's number may stand for its account's.
     pub(crate) async fn may_do_without_key(&self) -> Result<(), Outcome> {
-        self.0.keyless.as_ref().ok_or(Outcome::WRONG_CARD_KEY)?.check(&self.0.client).await
+        self.0.keyless.as_ref().ok_or(Outcome::WRONG_CARD_KEY)?.check(self.client()).await
     }
 
     /// For what the edge asks in its own role.
     pub(crate) fn client(&self) -> &Client {
-        &self.0.client
+        self.reserve().unwrap_or(&self.0.client)
+    }
+
+    /// `None` unless the holder may use it just now.
+    fn reserve(&self) -> Option<&Client> {
+        self.0.reserve.as_ref().filter(|_| self.0.share.is_modest())
     }
 
     pub fn archive(&self) -> Option<&Arc<Archived>> {
@@ -126,22 +150,22 @@ impl Caller {
 
     /// Sends the request at once, whether or not the reply is awaited.
     pub fn send(&self, request: Request<'_>) -> impl Future<Output = Reply> + use<> {
-        let Connection { client, worker, role, share, listener_kind, metrics, name, archive, .. } = &*self.0;
+        let Connection { client, role, share, listener_kind, metrics, name, archive, .. } = &*self.0;
         let (mut buffer, (deliver, reply)) = (Vec::new(), oneshot::channel());
+        let may_use_reserve = self.reserve().is_some();
         let (charge, request) = (share.admit(request.cost()), self.attribute(request, &mut buffer));
         metrics.request_began(*listener_kind);
         // Without TLS there is nobody else to leave space for.
         let is_beyond_share = charge.is_none() && name.is_some();
-        let order = archive.as_ref().map(|_| Order::copy_of(request));
-        let sent = Sent { caller: self.clone(), began: Instant::now(), charge, order, deliver };
+        let order = (may_use_reserve || archive.is_some()).then(|| Order::copy_of(request));
+        let sent =
+            Sent { caller: self.clone(), began: Instant::now(), charge, order, may_use_reserve, deliver };
         if !role.may_request(request.kind_to_permit()) {
             sent.end(Reply::Refused(Outcome::FORBIDDEN));
         } else if is_beyond_share {
             sent.end(Reply::Refused(Outcome::OVERLOADED));
         } else {
-            // Boxed, or the client's thread would free a large callback, under the lock of this thread's heap.
-            let (replies, sent) = (worker.replies.clone(), Box::new(sent));
-            client.submit(request, move |reply| _ = replies.send((sent, reply)));
+            sent.submit(client, request);
         }
         async { reply.await.expect("the client ends every request") }
     }
@@ -167,7 +191,7 @@ impl Caller {
 
     async fn send_in_own_role(&self, request: Request<'_>) -> Reply {
         let (deliver, reply) = oneshot::channel();
-        self.0.client.submit(self.attribute(request, &mut Vec::new()), |reply| _ = deliver.send(reply));
+        self.client().submit(self.attribute(request, &mut Vec::new()), |reply| _ = deliver.send(reply));
         reply.await.expect("the client ends every request")
     }
 
@@ -229,4 +253,50 @@ async fn may_yet_match(began: Instant) -> bool {
         tokio::time::sleep(BETWEEN_MATCHES).await;
     }
     has_time
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use client::{Endpoints, Options, wait_for};
+    use tls::Identity;
+    use tls::fixture::{CLUSTER, Fixture, GRID};
+
+    use super::*;
+    use crate::share::Shares;
+    use crate::workers::Workers;
+
+    /// The gateways reach no node, so a request that one takes stays in flight, and ends as `unavailable`.
+    #[test]
+    fn a_flood_that_fills_the_gateways_quota_gets_no_other_holder_refused() {
+        const QUOTA: usize = 20;
+        let (fixture, silent) = (Fixture::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let nodes = GRID.entry_points().iter().map(|_| silent.local_addr().unwrap());
+        let endpoints = Endpoints::resolve(fixture.credentials("gateway"), GRID, nodes).unwrap();
+        let options = Options { max_outstanding: QUOTA, ..Options::default() };
+        let [client, reserve] =
+            [(); 2].map(|()| Client::start(endpoints.clone(), options, Duration::ZERO).unwrap());
+        let (shares, worker) = (Shares::new(), Workers::start().unwrap().least_busy());
+        let [greedy, modest] = ["greedy", "modest"].map(|name| {
+            Caller::new(Connection {
+                client: client.with_timeout(Duration::from_secs(3_600)),
+                reserve: Some(reserve.clone()),
+                worker: Arc::clone(&worker),
+                role: Role::Gateway,
+                share: shares.of(&Identity::new(CLUSTER, Role::Gateway, name).unwrap()),
+                listener_kind: ListenerKind::Http,
+                metrics: Arc::default(),
+                name: Some(name.into()),
+                cards: None,
+                keyless: None,
+                archive: None,
+            })
+        });
+        let read = Order::read(Kind::READ, AccountId(1));
+        let outcome = |caller: &Caller| wait_for(caller.send(read.request())).outcome();
+        let _flood = [(); QUOTA].map(|()| greedy.send(read.request()));
+        assert_eq!([outcome(&greedy), outcome(&modest)], [Outcome::OVERLOADED, Outcome::UNAVAILABLE]);
+        assert_eq!(wait_for(modest.send_in_own_role(read.request())).outcome(), Outcome::UNAVAILABLE);
+    }
 }

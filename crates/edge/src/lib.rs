@@ -62,6 +62,7 @@ pub struct Edge {
     readiness: Arc<monitor::Readiness>,
     archive: Option<Arc<Archived>>,
     shares: Arc<Shares>,
+    reserve: Option<Client>,
     ports: Vec<port::OpenPort>,
 }
 
@@ -80,6 +81,7 @@ impl Edge {
             closing,
             readiness,
             shares: Shares::new(),
+            reserve: None,
             ports: Vec::new(),
         })
     }
@@ -87,6 +89,11 @@ impl Edge {
     /// Has the ports that are opened from now on answer lookups and settle late requests with `archive`.
     pub fn use_archive(&mut self, archive: Archive) {
         self.archive = Some(Arc::new(Archived::new(archive)));
+    }
+
+    /// Gives the ports that are opened from now on a second gateway, for the modest holders whom another's flood gets refused on the first.
+    pub fn use_reserve(&mut self, reserve: Client) {
+        self.reserve = Some(reserve);
     }
 
     /// Answers `/metrics`, `/healthz` and `/readyz` from now on.

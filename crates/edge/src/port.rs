@@ -91,6 +91,7 @@ impl Port {
         let usher = Acceptor {
             listener_kind: self.listener_kind,
             client: client.clone(),
+            reserve: edge.reserve.clone(),
             archive: edge.archive.clone(),
             credentials: edge.credentials.clone(),
             cards: edge.cards.clone(),
@@ -150,6 +151,7 @@ impl OpenPort {
 struct Acceptor {
     listener_kind: ListenerKind,
     client: Client,
+    reserve: Option<Client>,
     archive: Option<Arc<Archived>>,
     credentials: Credentials,
     cards: Option<Arc<Cards>>,
@@ -198,6 +200,7 @@ impl Acceptor {
         let worker = self.workers.least_busy();
         let caller = Caller::new(Connection {
             client: self.client.clone(),
+            reserve: self.reserve.clone(),
             worker: Arc::clone(&worker),
             role: holder.role(),
             share: self.shares.of(holder),

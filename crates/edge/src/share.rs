@@ -4,7 +4,10 @@
 //! the edge, and some is always left for the next, however many are greedy.
 //!
 //! That is not enough for requests. The cluster sees the whole edge as one gateway, and under overload refuses whichever
-//! of its requests come next. So once a modest holder's is refused, or waits long behind the others', the greedy are held to what it always takes.
+//! of its requests come next. The edge cannot know that quota, which may be any size. So a modest holder's request that is refused
+//! gets a second try through another gateway, the *reserve*. That has a quota of its own, which the greedy cannot use.
+//!
+//! Once a modest holder's is refused, or waits long behind the others', the greedy are also held to a short queue.
 //! Waiting for a shard that is down is neither a sign of that nor a cause.
 
 use std::collections::BTreeMap;
@@ -32,7 +35,7 @@ const CALM_FOR: Duration = Duration::from_secs(1);
 /// Longer than a failover takes.
 const LONG_LATENCY: Duration = Duration::from_millis(250);
 const TIMES_FREE: usize = 3;
-/// A holder with less than this cost in flight is never refused for being in a crowd.
+/// A holder with less than this cost in flight is never refused for being in a crowd. Nor is one with under half an equal part of the crowd's.
 const ASSURED_COST: usize = 64;
 /// For what callers have sent, and for the responses that they have yet to take.
 const MAX_BUFFERED_BYTES: usize = 256 << 20;
@@ -61,6 +64,8 @@ impl Usage {
 pub(crate) struct Shares {
     usage: Usage,
     holders: Mutex<BTreeMap<String, Weak<Share>>>,
+    /// How many there were when the last one came.
+    holder_count: AtomicUsize,
     started: Instant,
     /// In milliseconds since then.
     crowded_until: AtomicU64,
@@ -87,8 +92,8 @@ pub(crate) struct Charge {
 
 impl Shares {
     pub(crate) fn new() -> Arc<Self> {
-        let (usage, holders, crowded_until) = Default::default();
-        Arc::new(Self { usage, holders, started: Instant::now(), crowded_until })
+        let (usage, holders, holder_count, crowded_until) = Default::default();
+        Arc::new(Self { usage, holders, holder_count, started: Instant::now(), crowded_until })
     }
 
     pub(crate) fn of(self: &Arc<Self>, holder: &Identity) -> Arc<Share> {
@@ -98,6 +103,7 @@ impl Shares {
             let share = Arc::new(Share { all: Arc::clone(self), usage: Usage::default(), lookups });
             holders.retain(|_, share| share.strong_count() > 0);
             holders.insert(holder.dns_name(), Arc::downgrade(&share));
+            self.holder_count.store(holders.len(), Relaxed);
             share
         })
     }
@@ -112,12 +118,21 @@ impl Shares {
 }
 
 impl Share {
+    fn is_assured(&self) -> bool {
+        let load = self.usage.load();
+        load < ASSURED_COST || 2 * load * self.all.holder_count.load(Relaxed) < CROWDED_COST
+    }
+
+    /// Whether it has little in flight, and the others have far more. If the cluster refuses its next request, it is not to blame.
+    pub(crate) fn is_modest(&self) -> bool {
+        self.usage.load() <= self.all.usage.load() / 4 && self.is_assured()
+    }
+
     /// `None` if the holder has its whole share in flight.
     pub(crate) fn admit(self: &Arc<Self>, cost: usize) -> Option<Charge> {
         let (own, all) = (&self.usage, &self.all.usage);
         let is_beyond = |own: usize, all: usize, limit: usize| own >= TIMES_FREE * limit.saturating_sub(all);
-        let is_assured = own.load() < ASSURED_COST;
-        if !is_assured && is_beyond(own.load(), all.load(), CROWDED_COST) && self.all.is_crowded() {
+        if !self.is_assured() && is_beyond(own.load(), all.load(), CROWDED_COST) && self.all.is_crowded() {
             self.all.stay_crowded(CALM_FOR);
             return None;
         }
@@ -255,6 +270,14 @@ mod tests {
         }
         advance(CALM_FOR).await;
         assert_eq!(flood(&shares, "greedy").len(), 49_152);
+    }
+
+    #[test]
+    fn a_modest_holder_is_not_refused_while_the_backlog_of_a_flood_drains() {
+        let shares = Shares::new();
+        let _backlog = flood(&shares, "greedy");
+        shares.stay_crowded(Duration::from_secs(3_600));
+        assert_eq!(flood(&shares, "honest").len(), 1_024);
     }
 
     #[tokio::test(start_paused = true)]

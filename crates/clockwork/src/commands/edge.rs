@@ -108,6 +108,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let options = Options { number: args.number.unwrap_or_else(rand::random), ..Options::default() };
     let client = start_client(&cluster, &credentials, options)?;
+    if args.tls {
+        edge.use_reserve(start_client(&cluster, &credentials, options)?);
+    }
     // If the cluster is down, the edge is not ready until it has compared the key.
     if let Some(cards) = cards.filter(|_| client.is_served()) {
         let fit = wait_for(cards.compare(&client.with_timeout(FIRST_WAIT)));
