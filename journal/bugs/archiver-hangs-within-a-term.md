@@ -15,5 +15,5 @@ We weighed a fixed time for each batch, and did not build it. Archivers behind a
 
 **Tests.** `found/archiver_that_hangs_within_a_term_keeps_its_shards.py`, `found/long_upload_costs_no_archiver_its_shards.py`, and `a_call_hangs_only_once_later_writes_show_that_it_has_had_ample_time`.
 
-**Cost.** Each call takes a lock twice. A large call that hangs looks like a long upload for a while, so its takeover can take minutes and not 10 s. A listing, or a read of unknown length, counts as 64 MiB,
-and may take an hour or more. A store that holds up one small call for 8 s while it serves the others causes a takeover.
+**Cost.** Each call takes a lock twice. Listings and large calls needed [a second fix](archiver-whose-large-call-hangs.md).
+A store that holds up one small call for 8 s while it serves the others causes a takeover.

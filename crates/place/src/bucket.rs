@@ -17,6 +17,7 @@ use object_store::{
 };
 use tokio::runtime::{Builder, Handle, Runtime};
 
+use crate::calls::Progress;
 use crate::transport::Connector;
 use crate::{Creation, PlaceError, Tail, TooLong, Version};
 
@@ -67,7 +68,8 @@ impl Bucket {
             return self.persist_here(call);
         }
         // A thread that drives another runtime may not enter this one.
-        thread::scope(|scope| scope.spawn(|| self.persist_here(call)).join())
+        let progress = Progress::of_this_thread();
+        thread::scope(|scope| scope.spawn(|| Progress::during(progress, || self.persist_here(call))).join())
             .unwrap_or_else(|it| panic::resume_unwind(it))
     }
 

@@ -19,6 +19,7 @@ use rustix::fs::{
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
 
+use crate::calls::{SMALL_STEP, begin_step};
 use crate::{Creation, Tail, TooLong, Version};
 
 /// How the name of a file begins until it is whole.
@@ -27,6 +28,8 @@ const UNFINISHED: &str = ".unfinished-";
 const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 /// One sync of a whole large file would delay the log of a node that shares the disk.
 const SYNC_EVERY_BYTES: usize = 4 << 20;
+/// A long read goes in steps of this size, so that it can be told from one that hangs.
+const READ_BYTES: usize = 1 << 20;
 /// The mode of a folder.
 const PRIVATE: u32 = 0o700;
 /// Opens for reading. It follows no link, and waits for no named pipe.
@@ -56,6 +59,7 @@ impl Folder {
         durable::create_folder(&self.path, PRIVATE)?;
         _ = self.pinned.set(identity(&self.path.metadata()?));
         for entry in fs::read_dir(&self.path)? {
+            begin_step(SMALL_STEP);
             let entry = entry?;
             let age = || entry.metadata().ok()?.modified().ok()?.elapsed().ok();
             if entry.file_name().to_string_lossy().starts_with(UNFINISHED) && age() > Some(ABANDONED_AFTER) {
@@ -98,6 +102,7 @@ impl Folder {
         let mut file = Builder::new().prefix(UNFINISHED).tempfile_in(&self.path)?;
         self.hand_to_owner(file.as_file())?;
         for piece in bytes.chunks(SYNC_EVERY_BYTES) {
+            begin_step(piece.len() as u64);
             file.write_all(piece)?;
             file.as_file().sync_data()?;
         }
@@ -160,6 +165,7 @@ impl Folder {
         let mut names = Vec::new();
         if_found(self.open(prefix))?;
         for entry in if_found(fs::read_dir(self.path.join(prefix)))?.into_iter().flatten() {
+            begin_step(SMALL_STEP);
             let entry = entry?;
             let name = format!("{prefix}/{}", entry.file_name().to_string_lossy());
             if entry.file_type()?.is_dir() { names.extend(self.list(&name)?) } else { names.push(name) }
@@ -231,7 +237,10 @@ fn if_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
 
 fn read(file: &File, range: Range<u64>) -> io::Result<Bytes> {
     let mut bytes = vec![0; (range.end - range.start) as usize];
-    file.read_exact_at(&mut bytes, range.start)?;
+    for (piece, offset) in bytes.chunks_mut(READ_BYTES).zip(range.step_by(READ_BYTES)) {
+        begin_step(SMALL_STEP.max(piece.len() as u64));
+        file.read_exact_at(piece, offset)?;
+    }
     Ok(bytes.into())
 }
 

@@ -17,12 +17,11 @@ use std::{fmt, io};
 use bytes::Bytes;
 
 use bucket::Bucket;
-use calls::{Calls, UNKNOWN_BYTES};
+use calls::{Calls, Progress, SMALL_STEP};
 pub use faults::Faults;
 use folder::Folder;
 
 const CLAIM: &str = "claim";
-const WRITE: &str = "write to";
 
 /// Why a place could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -138,18 +137,18 @@ impl Place {
 
     /// Whether it has nothing in it, or does not exist.
     pub fn is_empty(&self) -> Result<bool> {
-        self.either("list", UNKNOWN_BYTES, Folder::is_empty, Bucket::is_empty)
+        self.either("list", 0, Folder::is_empty, Bucket::is_empty)
     }
 
     /// A writer calls this first. It makes the folder, and clears away what killed writers had begun. Later writes fail if the folder
     /// has been moved or unmounted.
     pub fn begin_writing(&self) -> Result<()> {
-        self.either("use", UNKNOWN_BYTES, Folder::begin_writing, async |_| Ok(()))
+        self.either("use", 0, Folder::begin_writing, async |_| Ok(()))
     }
 
     /// Fails unless [`create`](Self::create) leaves a taken name alone, which some stores do not. It tries that on a file of its own under `prefix`.
     pub fn expect_conditional_writes(&self, prefix: &str) -> Result<()> {
-        let name = format!("{prefix}/probe-{:032x}", rand::random::<u128>());
+        let name = probe_under(prefix);
         let creations = [self.create(&name, &"first".into())?, self.create(&name, &"again".into())?];
         self.remove(&name)?;
         match creations {
@@ -168,7 +167,7 @@ impl Place {
     /// read back when this returns.
     pub fn create(&self, name: &str, bytes: &Bytes) -> Result<Creation> {
         self.either(
-            WRITE,
+            "write to",
             bytes.len() as u64,
             |folder| folder.create(name, bytes),
             async |bucket| bucket.create(name, bytes).await,
@@ -186,7 +185,7 @@ impl Place {
     /// Makes or replaces a file, durably.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
         self.either(
-            WRITE,
+            "write to",
             bytes.len() as u64,
             |folder| folder.write(name, bytes),
             async |bucket| bucket.write(name, bytes).await,
@@ -204,7 +203,7 @@ impl Place {
     pub fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
         self.either(
             "read from",
-            most.min(UNKNOWN_BYTES),
+            0,
             |folder| folder.read_within(name, most),
             async |bucket| bucket.read_within(name, most).await,
         )
@@ -214,7 +213,7 @@ impl Place {
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
         self.either(
             "read from",
-            length.unwrap_or(UNKNOWN_BYTES),
+            0,
             |folder| folder.read_tail(name, length),
             async |bucket| bucket.read_tail(name, length).await,
         )
@@ -229,7 +228,7 @@ impl Place {
     ) -> Result<Option<Vec<Bytes>>> {
         self.either(
             "read from",
-            ranges.iter().map(|it| it.end.saturating_sub(it.start)).fold(0, u64::saturating_add),
+            0,
             |folder| folder.read_ranges(name, version, ranges),
             async |bucket| bucket.read_ranges(name, version, ranges).await,
         )
@@ -244,7 +243,7 @@ impl Place {
     pub fn list_after(&self, prefix: &str, after: Option<&str>) -> Result<Vec<String>> {
         let mut names = self.either(
             "list",
-            UNKNOWN_BYTES,
+            0,
             |folder| folder.list(prefix),
             async |bucket| bucket.list(prefix, after).await,
         )?;
@@ -264,15 +263,26 @@ impl Place {
         self.either("delete from", 0, |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
     }
 
-    /// The age of the oldest call that began `since` then and hangs, or zero. A call that only has a slow link or many bytes does not hang.
+    /// For how long some call that began `since` then has hung, or zero. A call that only has a slow link or many bytes does not hang.
     pub fn longest_hang(&self, since: Instant) -> Duration {
         self.calls.longest_hang(since, Instant::now())
+    }
+
+    /// Writes and removes a file under `prefix`, if only that can show whether a large call hangs. It takes about a second at most.
+    pub fn probe(&self, prefix: &str) -> Result<()> {
+        let Some(length) = self.calls.next_probe(Instant::now()) else { return Ok(()) };
+        // Zeros might be compressed on their way.
+        let mut bytes = vec![0; length as usize];
+        rand::fill(&mut bytes[..]);
+        let name = probe_under(prefix);
+        self.write(&name, &bytes.into())?;
+        self.remove(&name)
     }
 
     fn either<T: Send>(
         &self,
         action: &'static str,
-        bytes: u64,
+        written: u64,
         in_folder: impl FnOnce(&Folder) -> io::Result<T>,
         in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T> + Send,
     ) -> Result<T> {
@@ -281,18 +291,22 @@ impl Place {
             false => Ok(()),
         };
         pass()?;
-        let call = self.calls.begin(bytes, Instant::now());
-        let done = match &self.kind {
+        let call = self.calls.begin(if written > 0 { written } else { SMALL_STEP }, Instant::now());
+        let done = Progress::during(Some(Progress(Arc::clone(&self.calls), call)), || match &self.kind {
             Kind::Folder(folder) => {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
             }
             Kind::Bucket(bucket) => {
                 bucket.persist(in_bucket).map_err(|error| bucket::failed(&self.name, action)(error.into()))
             }
-        };
-        self.calls.end(call, action == WRITE && done.is_ok(), Instant::now());
+        });
+        self.calls.end(call, if done.is_ok() { written } else { 0 }, Instant::now());
         pass().and(done)
     }
+}
+
+fn probe_under(prefix: &str) -> String {
+    format!("{prefix}/probe-{:032x}", rand::random::<u128>())
 }
 
 /// Whether a `part` of a path is what a path library leaves of a URL's beginning. Such files must not stay on this host unawares.

@@ -17,6 +17,8 @@ use object_store::client::{
 };
 use tokio::time::Instant;
 
+use crate::calls::{SMALL_STEP, begin_step};
+
 /// A store that sends nothing for this long is tried again.
 const SILENCE: Duration = Duration::from_secs(30);
 /// It includes the lookup of the name, which takes 5 s for each name server that is down.
@@ -72,7 +74,11 @@ impl Transport {
 impl HttpService for Transport {
     async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type="));
-        let (head, body) = self.send(request).await?.map(without_silence).into_parts();
+        let (head, body) = self.send(request).await?.into_parts();
+        let body = without_silence(body, head.status.is_success());
+        if head.status.is_success() {
+            begin_step(SMALL_STEP);
+        }
         if !is_listing || !head.status.is_success() {
             return Ok(HttpResponse::from_parts(head, body));
         }
@@ -89,8 +95,11 @@ impl HttpService for Transport {
 }
 
 /// The same body, which fails once it has stood still for [`SILENCE`].
-fn without_silence(body: HttpResponseBody) -> HttpResponseBody {
-    HttpResponseBody::new(StreamBody::new(stream::try_unfold(body, async |mut body| {
+fn without_silence(body: HttpResponseBody, is_progress: bool) -> HttpResponseBody {
+    HttpResponseBody::new(StreamBody::new(stream::try_unfold(body, move |mut body| async move {
+        if is_progress {
+            begin_step(SMALL_STEP);
+        }
         Ok(within(SILENCE, body.frame()).await?.transpose()?.map(|frame| (frame, body)))
     })))
 }
@@ -104,12 +113,15 @@ async fn within<T>(time: Duration, work: impl Future<Output = T>) -> Result<T, H
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use bytes::Bytes;
     use futures_util::StreamExt;
     use hyper::body::Frame;
     use tokio::time::sleep;
 
     use super::*;
+    use crate::calls::{Calls, Progress};
 
     const PIECES: usize = 50;
 
@@ -159,6 +171,24 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_reply_that_stands_still_is_given_up() {
         assert!(!succeeds(&transport(1, SILENCE * 2, "x"), "/file", 0).await);
+    }
+
+    #[test]
+    fn each_piece_of_a_reply_is_a_step_of_its_call() {
+        let (calls, start) = (Arc::<Calls>::default(), std::time::Instant::now());
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
+        let progress = Progress(Arc::clone(&calls), calls.begin(SMALL_STEP, start));
+        let pause = Duration::from_millis(1);
+        assert!(Progress::during(Some(progress), || runtime.block_on(succeeds(
+            &transport(1, pause, "x"),
+            "/file",
+            0
+        ))));
+        let later = std::time::Instant::now() + SILENCE;
+        calls.end(calls.begin(1 << 30, later - pause), 1 << 30, later);
+        assert!(
+            (SILENCE..=later - start - pause * PIECES as u32).contains(&calls.longest_hang(start, later))
+        );
     }
 
     #[tokio::test(start_paused = true)]

@@ -7,12 +7,10 @@ Cause: the heartbeat was limited only once the term had ended, and nothing ended
 --control: no write hangs. Needs gcc.
 """
 
-import subprocess
 import time
-from pathlib import Path
 
-from leads._common import CALM, CONTROL, Ledger, need, until, verdict
-from lib import log_to
+from _hanging_archiver import two_archivers
+from leads._common import CONTROL, need, until, verdict
 
 SOURCE = r"""
 #define _GNU_SOURCE
@@ -25,19 +23,7 @@ ssize_t write(int fd, const void *b, size_t n) {
     return syscall(SYS_write, fd, b, n);
 }
 """
-c = Ledger(archive=True, shards=2, **CALM).up(0).whole()
-hang = Path(c.dir, "hang")
-c.env["archive"] = {"LD_PRELOAD": c.preload("hang", SOURCE), "HANG": str(hang)}
-c.start("archive")
-need("the archiver did not start", lambda: "archiving the feed" in c.log("archive"))
-c.procs["second"] = subprocess.Popen(
-    [c.bin, "archive", "--cluster", c.file], stderr=log_to(c.dir + "/second.log")
-)
-need("the second did not join", lambda: len(c.manifest()["archivers"]) == 2)
-need(
-    "the first did not begin the next term",
-    lambda: c.log("archive").count("archiving the feed") > 1,
-)
+c, hang = two_archivers(SOURCE)
 if not CONTROL:
     hang.touch()
 for account in range(1, 13):

@@ -21,6 +21,7 @@ use super::members::{Contact, Watch};
 use super::shard::ShardFollower;
 use super::work::Work;
 use super::{Writer, joined, spawn};
+use crate::manifest::PRIVATE;
 use crate::timing::{BETWEEN_CONFIRMS_FOR_OTHERS, BETWEEN_FLUSHES, BETWEEN_LOOKS};
 use crate::{ArchiveError, Result, notice};
 
@@ -199,6 +200,8 @@ impl<F: Fn() -> bool> Follower<'_, F> {
             let pause = if shards.contains(&shard) { BETWEEN_LOOKS } else { BETWEEN_CONFIRMS_FOR_OTHERS };
             spawn(move || keep_confirming(&writer, &sources, shard, pause, &is_over));
         }
+        let (writer, is_over) = (self.writer.clone(), ending.0.clone());
+        spawn(move || keep_probing(&writer, &is_over));
         if rank == 0 && self.end.is_none() {
             let (writer, sources, fail, is_over) =
                 (self.writer.clone(), self.sources.clone(), fail.clone(), ending.0.clone());
@@ -275,6 +278,15 @@ impl<F: Fn() -> bool> Follower<'_, F> {
                 None => {}
             }
         }
+    }
+}
+
+/// Lets the place find out whether a large call hangs, until the term `is_over`.
+fn keep_probing(writer: &Writer, is_over: &AtomicBool) {
+    while !is_over.load(Ordering::Relaxed) {
+        // The sweep removes a probe that is left behind, and the term's own calls report a store that fails.
+        _ = writer.place.probe(PRIVATE);
+        thread::sleep(BETWEEN_LOOKS);
     }
 }
 
