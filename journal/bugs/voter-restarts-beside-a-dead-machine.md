@@ -16,7 +16,7 @@ reads a log with that digest is its heir, and counts like it. The rule about old
 | What could be put back | Why that makes no heir |
 | --- | --- |
 | The folder, from a copy or a disk's snapshot | Its digest is another. |
-| The folder and a copy of the receipt | Each receipt is a new file, and states its own inode and the boot. |
+| The folder and a copy of the receipt | Each receipt states the boot, and the inode of a new file. |
 | A copy of the folder, beside the running voter | A receipt is for one folder, which that voter has locked. |
 | A whole machine with its memory | Nothing on that machine can tell, and the promises have always excluded it. A receipt expires after a minute by the wall clock, which narrows it. |
 
@@ -37,8 +37,7 @@ Another steward can propose a record that names a life which dies before it stor
 Each has at most one old disk. B and C have the same disks, memory and messages in both, so they must act alike, and going on forks the second. Only something on B's machine that outlives a reboot and cannot go back would tell the runs apart,
 such as a counter in hardware. If every choice waited for C, one paused voter would stop every failover. Dropping A sooner shortens the window, but cannot close it, and a dropped voter no longer helps when it returns. Five voters outlast all of this.
 
-**A full `/dev/shm` is still open.** A test of that lead showed the same stall after a plain restart. The voter cannot make a new receipt, and empties its old one, whose page another program then takes.
-No fix has been tried. Writing over the old receipt would keep the page, but a copy of it could then be put back. `found/voter_leaves_no_receipt_in_full_memory.py` is expected to fail.
+A full `/dev/shm` caused the same stall after a plain restart, which has [its own fix](voter-leaves-no-receipt-in-full-memory.md).
 
 **Tests.** `a_voter_that_restarts_beside_a_dead_one_keeps_the_quorum_unless_its_folder_has_gone_back`, five tests of receipts in `arbiter/src/voter/log`, and two seeded tests of heirs in `register`.
 The voters' model has five more searches, with heirs, old disks and folders that were left behind. They hold in 4,208,462 states. `known/voter_restart_beside_a_dead_machine_stops_the_shard.py` holds, and

@@ -20,16 +20,38 @@ if "--inside" not in sys.argv:
     os.execvp("unshare", ["unshare", "--mount", "sh", "-c", mount, "sh", sys.executable, *sys.argv, "--inside"])
 w = World([1, 2], [3], voters=[1, 2, 3], crash_after=400).up()
 w.open(7, 1000)
-filler, end, is_staged = os.open("/dev/shm/filler", os.O_CREAT | os.O_WRONLY), time.time() + 60, CONTROL
-while not is_staged and time.time() < end:
-    is_staged = not any(it.stat().st_size for it in Path("/dev/shm").glob("clockwork-voter-*-*"))
+filler = os.open("/dev/shm/filler", os.O_CREAT | os.O_WRONLY)
+
+
+def fill():
     with suppress(OSError):
-        os.write(filler, bytes(1 << 20))
+        while not CONTROL:
+            os.write(filler, bytes(1 << 20))
+
+
+def receipts():
+    """Each voter's, unless it has been voided."""
+    found = set()
+    for path in Path("/dev/shm").glob("clockwork-voter-*-*"):
+        with suppress(FileNotFoundError):
+            if not path.suffix and (stat := path.stat()).st_size:
+                found.add(stat.st_ino)
+    return found
+
+
+fill()
+earlier, end = receipts(), time.time() + 60
+while earlier & receipts():
+    if time.time() > end:
+        give_up("some voter has not tried to leave a receipt since the memory is full")
+    fill()
     time.sleep(0.01)
+fill()
 w.off(2)
 if not w.pay(7, 1, seconds=15):
     give_up("no failover")
 w.kill("arbiter2")
+fill()
 w.start("arbiter2")
 time.sleep(7)
 answer = w.pay(7, 1, seconds=10)

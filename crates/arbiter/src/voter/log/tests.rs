@@ -2,7 +2,7 @@ use register::Ballot;
 use tempfile::TempDir;
 
 use super::frames::BLOCK_BYTES;
-use super::receipt::Receipt;
+use super::receipt::{HALF_BYTES, Receipt};
 use super::*;
 use crate::timing::RECEIPT_LIFETIME;
 
@@ -109,16 +109,32 @@ fn a_log_that_has_lost_a_synced_write_makes_no_heir() {
 
 #[test]
 fn copies_that_are_put_back_make_no_heir_even_with_a_copy_of_the_receipt() {
-    for copied in [2, 3] {
+    for copied in [2, 3, 4] {
         let (folder, ..) = written();
         let mut log = open(&folder);
-        let paths = [folder.path().join(FILES[0]), folder.path().join(FILES[1]), log.receipts.path.clone()];
+        let [first, second] = FILES.map(|name| folder.path().join(name));
+        let paths = [first, second, log.receipts.text_path.clone(), log.receipts.stamp_path.clone()];
         let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
         promise(&mut log, 5).unwrap();
         drop(log);
         copies[..copied].iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
         assert_eq!(open(&folder).forebears(), []);
     }
+}
+
+#[test]
+fn a_stamp_that_was_kept_by_a_link_makes_no_heir() {
+    let (folder, ..) = written();
+    let mut log = open(&folder);
+    let (stamp, link) = (log.receipts.stamp_path.clone(), log.receipts.stamp_path.with_extension("link"));
+    fs::hard_link(&stamp, &link).unwrap();
+    let paths = [folder.path().join(FILES[0]), folder.path().join(FILES[1]), log.receipts.text_path.clone()];
+    let copies = paths.map(|path| (fs::read(&path).unwrap(), path));
+    promise(&mut log, 5).unwrap();
+    drop(log);
+    copies.iter().for_each(|(bytes, path)| fs::write(path, bytes).unwrap());
+    fs::rename(link, stamp).unwrap();
+    assert_eq!(open(&folder).forebears(), []);
 }
 
 #[test]
@@ -133,10 +149,10 @@ fn a_copy_of_a_running_voters_folder_makes_no_heir() {
 fn a_receipt_that_is_old_or_from_another_boot_makes_no_heir() {
     let is_heir = |change: fn(&mut Receipt)| {
         let (folder, ..) = written();
-        let path = open(&folder).receipts.path;
-        let mut receipt = tagged::decode(&fs::read(&path).unwrap()).unwrap();
+        let path = open(&folder).receipts.text_path;
+        let mut receipt = Receipt::decode(&fs::read(&path).unwrap()[HALF_BYTES..]).unwrap();
         change(&mut receipt);
-        fs::write(path, tagged::encode(&receipt)).unwrap();
+        fs::write(path, receipt.encode().unwrap()).unwrap();
         !open(&folder).forebears().is_empty()
     };
     assert!(is_heir(|_| {}));
