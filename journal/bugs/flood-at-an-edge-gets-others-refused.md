@@ -23,3 +23,4 @@ The edge's own limit spares a holder that has under half of an equal part.
 
 **Cost.** An edge with TLS has one more thread and twice the connections to routers, and starts a second later during an outage. A modest holder's request is copied once more.
 Four or more holders that flood together can each put a little on the reserve, which a very small quota may not hold.
+On a machine with ten times more work than cores, each modest holder still got one `unavailable`, as before the fix. We suspect the flood's first backlog, but have not traced it.
