@@ -76,4 +76,5 @@ A wrong key is told from an unknown card by fingerprints. The ledger has one for
 
 No key can be retired, and a file has at most 16. Each adds a read and a shard that a payment needs. That cost was not measured. Retiring a key would need a request that removes a card.
 
-A cluster from before the fingerprints takes the first key that links or finds a card. If that is a wrong one, the right one is refused until both lines are in one file.
+A cluster from before the fingerprints [takes only a key that has found a card](../bugs/migrated-cluster-takes-a-wrong-card-key.md), if release 0.4 has migrated it. Otherwise it takes the first key that
+links or finds one. If that is a wrong one, the right one is refused until both lines are in one file.

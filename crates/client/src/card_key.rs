@@ -9,6 +9,9 @@
 //! Under a wrong key every card would look unknown, and could be linked again without its block. So the ledger has a
 //! fingerprint of each key in use, and a file must have all of those before it may call a card unknown. A fingerprint is
 //! stored as the link of a card with a fixed ID, since a link is written once and is part of every backup.
+//!
+//! Release 0.1 left no fingerprint of its cards' key. So a migration leaves a mark instead, and the first fingerprint must then be
+//! that of a file which has found a card.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -42,6 +45,8 @@ pub enum KeyFit {
     Outdated,
     /// The file has none of the ledger's keys.
     Wrong,
+    /// The ledger has cards from release 0.1, and no fingerprint. Only a card that the file finds can show that it is right.
+    Unproven,
 }
 
 /// What a card's number leads to.
@@ -87,7 +92,13 @@ impl KeyFit {
 impl CardKey {
     /// What to do about [`Outcome::WRONG_CARD_KEY`].
     pub const ADVICE: &str = "this file lacks a key under which the cluster's cards are linked; use the current \
-                              copy of the cluster's card key, and change it only with `clockwork card change-key`";
+                              copy of the cluster's card key, and change it only with `clockwork card change-key`. \
+                              After a migration from 0.1, first prove the key with `clockwork card link` of a \
+                              card that is linked already";
+
+    /// The card that a migration links and blocks if there are others. An operator can unblock it, to do without a proof.
+    #[doc(hidden)]
+    pub const DEMAND_FOR_PROOF: CardId = CardId(FIRST_FINGERPRINT - 1);
 
     /// Writes a new key to a file that only its owner can read. It never replaces a file, since every card would be lost.
     pub fn create(path: &Path) -> io::Result<()> {
@@ -158,7 +169,8 @@ impl CardKey {
 
     /// Compares the file with the ledger.
     pub async fn fit(&self, client: &Client) -> Result<KeyFit, Outcome> {
-        Ok(self.fit_with(&self.read_fingerprints(client).await?.0))
+        let (known, _) = self.read_fingerprints(client).await?;
+        Ok(if awaits_proof(&known, client).await? { KeyFit::Unproven } else { self.fit_with(&known) })
     }
 
     /// Whether the file has every key of the ledger's that `other` has.
@@ -172,9 +184,32 @@ impl CardKey {
 
     /// Puts the file's fingerprints in the ledger, as must be done before a card is linked. It needs an issuer's role.
     pub async fn register(&self, client: &Client) -> Result<(), Outcome> {
+        self.add_fingerprints(client, false).await
+    }
+
+    /// The same for a file that has found one of this ledger's cards, and so is not [unproven](KeyFit::Unproven).
+    pub async fn register_proven(&self, client: &Client) -> Result<(), Outcome> {
+        self.add_fingerprints(client, true).await
+    }
+
+    /// The same before this number is linked. If it has been before, that proves the file.
+    pub async fn register_for(&self, number: u64, client: &Client) -> Result<(), Outcome> {
+        match self.register(client).await {
+            Err(Outcome::WRONG_CARD_KEY)
+                if self.find(number, |card| client.read_card(card)).await?.link.is_some() =>
+            {
+                self.register_proven(client).await
+            }
+            registered => registered,
+        }
+    }
+
+    async fn add_fingerprints(&self, client: &Client, is_proven: bool) -> Result<(), Outcome> {
         loop {
             let (known, vacancy) = self.read_fingerprints(client).await?;
-            if !self.fit_with(&known).finds_every_card() {
+            if !self.fit_with(&known).finds_every_card()
+                || (!is_proven && awaits_proof(&known, client).await?)
+            {
                 return Err(Outcome::WRONG_CARD_KEY);
             }
             let Some(new) = self.fingerprints().find(|it| !known.contains(it)) else { return Ok(()) };
@@ -221,6 +256,13 @@ impl fmt::Debug for CardKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str("CardKey")
     }
+}
+
+/// A ledger with a fingerprint is not asked.
+async fn awaits_proof(known: &[AccountId], client: &Client) -> Result<bool, Outcome> {
+    let mark = known.is_empty().then_some(CardKey::DEMAND_FOR_PROOF);
+    let reads = read_all(mark.into_iter(), |card| client.read_card(card)).await?;
+    Ok(reads.iter().any(|found| found.link.is_some_and(|link| link.is_blocked)))
 }
 
 /// Whoever had the lock before may have put another file in its place.

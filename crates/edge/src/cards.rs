@@ -19,7 +19,8 @@ use crate::{ASK_AGAIN_AFTER, Order};
 /// While the ledger has not said whether the key is right, one payment in this long waits for another try.
 const BETWEEN_COMPARISONS: Duration = Duration::from_secs(1);
 
-/// A key that cannot be compared, as a shard is down, is taken for a wrong one once it has missed so many cards and found none.
+/// A key that cannot be compared, as a shard is down or the cards are from release 0.1, is taken for a wrong one once it has missed so
+/// many cards and found none.
 const MOST_MISSES: usize = 16;
 /// It gets another chance after this long, since those cards may have been unknown to every key.
 const MISSES_COUNT_FOR: Duration = Duration::from_secs(10);
@@ -68,16 +69,16 @@ impl State {
         if self.seems_wrong() && now > self.last_miss + MISSES_COUNT_FOR {
             self.missed = Some(BTreeSet::new());
         }
-        self.fit.or(self.seems_wrong().then_some(KeyFit::Wrong))
+        self.seems_wrong().then_some(KeyFit::Wrong).or(self.fit)
     }
 
     /// Whether neither the ledger nor a card has spoken for the key. Its file is then as good, as it would be after a restart.
     fn is_unproven(&self) -> bool {
-        self.fit.is_none() && self.missed.is_some()
+        matches!(self.fit, None | Some(KeyFit::Unproven)) && self.missed.is_some()
     }
 
     fn seems_wrong(&self) -> bool {
-        self.fit.is_none() && self.missed.as_ref().is_some_and(|it| it.len() == MOST_MISSES)
+        self.is_unproven() && self.missed.as_ref().is_some_and(|it| it.len() == MOST_MISSES)
     }
 }
 
@@ -121,7 +122,9 @@ impl Cards {
                 match self.compare_for(&key, &client).await {
                     Ok(KeyFit::Exact) => last_exact = Some(key),
                     // A shard has lost a fingerprint, and the other shards may still have cards under that key.
-                    Ok(KeyFit::Ahead) if last_exact.as_ref() == Some(&key) => _ = key.register(&client).await,
+                    Ok(KeyFit::Ahead | KeyFit::Unproven) if last_exact.as_ref() == Some(&key) => {
+                        _ = key.register_proven(&client).await;
+                    }
                     _ => {}
                 }
             }
@@ -137,11 +140,9 @@ impl Cards {
     async fn compare_for(&self, key: &CardKey, client: &Client) -> Result<KeyFit, Outcome> {
         let fit = key.fit(client).await?;
         if self.state().fit.replace(fit) != Some(fit) && !fit.finds_every_card() {
-            tracing::warn!(
-                "refusing cards as `wrong_card_key`: {}: {}",
-                self.file.display(),
-                CardKey::ADVICE
-            );
+            let (which, file) =
+                (if fit == KeyFit::Unproven { "unknown cards" } else { "cards" }, self.file.display());
+            tracing::warn!("refusing {which} as `wrong_card_key`: {file}: {}", CardKey::ADVICE);
         }
         Ok(fit)
     }
@@ -177,7 +178,9 @@ impl Cards {
             *next = Instant::now() + BETWEEN_COMPARISONS;
         }
         let is_settled = match self.compare_for(key, client).await {
-            Ok(KeyFit::Ahead) => key.register(client).await != Err(Outcome::UNAVAILABLE),
+            Ok(KeyFit::Ahead | KeyFit::Unproven) => {
+                key.register_proven(client).await != Err(Outcome::UNAVAILABLE)
+            }
             Ok(fit) => fit != KeyFit::Wrong,
             Err(_) => false,
         };
@@ -187,9 +190,11 @@ impl Cards {
     }
 
     /// Has the ledger know the key, before a card is linked under it.
-    pub(crate) async fn register(&self, client: &Client) -> Result<(), Outcome> {
-        match self.key().register(client).await {
-            Err(Outcome::WRONG_CARD_KEY) if self.reload(client).await => self.key().register(client).await,
+    pub(crate) async fn register(&self, number: u64, client: &Client) -> Result<(), Outcome> {
+        match self.key().register_for(number, client).await {
+            Err(Outcome::WRONG_CARD_KEY) if self.reload(client).await => {
+                self.key().register_for(number, client).await
+            }
             registered => registered,
         }
     }
@@ -202,7 +207,7 @@ impl Cards {
             return false;
         };
         let Some(key) = changed else { return true };
-        let Ok(fit) = key.fit(client).await else {
+        let Some(fit) = key.fit(client).await.ok().filter(|&fit| fit != KeyFit::Unproven) else {
             let mut state = self.state();
             return state.is_unproven().then(|| *state = State::new(key)).is_some();
         };

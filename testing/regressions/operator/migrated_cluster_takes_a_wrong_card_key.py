@@ -3,7 +3,7 @@
 Steps: link and block a card with release 0.1, and migrate. Link that card with another key file, as one from a test system.
 Expected: the link is refused, and the right key still shows the blocked card.
 Came: exit code 0. Under the wrong key the card is not blocked, and the right key gets `wrong_card_key`.
-The control first links another card with the right key, which gives the ledger that key's fingerprint.
+The control first links that card again with the right key, which gives the ledger that key's fingerprint.
 """
 
 import re
@@ -13,7 +13,7 @@ from pathlib import Path
 from _common import CONTROL, NEW, OLDEST, Small, verdict
 from lib import give_up, new_id
 
-BLOCKED, OTHER = "4111111111111111", "5555555555554444"
+BLOCKED = "4111111111111111"
 
 
 def card(number, key, *words):
@@ -33,12 +33,12 @@ if card(BLOCKED, "right", "link", "--account", "1").returncode or card(BLOCKED, 
     give_up("the card was not linked and blocked")
 c.kill_all()
 c.bin, c.wire = NEW, None
-c.cli("migrate", "--currency", 978, check=True)
+c.cli_with(globals().get("MIGRATOR", NEW), "migrate", "--currency", 978, check=True)
 c.text = Path(c.file).read_text()
 c.voters = re.findall(r"^\[voters\.(\w+)\]", c.text, re.MULTILINE)
 c.up(0).ask(3, 0, 1)
-if CONTROL and card(OTHER, "right", "link", "--account", "1").returncode:
-    give_up("the other card was not linked")
+if CONTROL and "card_exists" not in card(BLOCKED, "right", "link", "--account", "1").stdout:
+    give_up("the right key did not find the card")
 linked = card(BLOCKED, "wrong", "link", "--account", "1").returncode
 card(BLOCKED, "wrong", "show")
 is_known = "is blocked" in card(BLOCKED, "right", "show").stdout

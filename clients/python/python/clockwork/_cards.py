@@ -23,6 +23,7 @@ Rounds = Generator[Sequence["Call"], Sequence[Decision | Undecided], _T]
 
 _KEY_BYTES = 32
 _FIRST_FINGERPRINT = 0x63617264_206B6579_C10CC4AD_4E9F1A00
+_DEMAND_FOR_PROOF = _FIRST_FINGERPRINT - 1
 
 
 class CardKey:
@@ -78,6 +79,8 @@ class CardSearch:
         found, known, own = self._among(reads), _accounts(reads[len(self._ids) :]), set(self._fingerprints)
         if not (known <= own or (found.ok and known & own)):
             raise Refused(method, None, Outcome.WRONG_CARD_KEY)
+        if not (known or found.ok):
+            yield from self._check_proof(method, None)
         return found
 
     def link(self, id: UUID, account: int) -> Rounds[Decision]:
@@ -86,6 +89,8 @@ class CardSearch:
             reads = _without_effect("link_card", id, (yield _reads_of(self._places)))
             if not (known := _accounts(reads)) <= set(self._fingerprints):
                 raise Refused("link_card", id, Outcome.WRONG_CARD_KEY)
+            if not known:
+                yield from self._check_proof("link_card", id)
             if not (new := [it for it in self._fingerprints if it not in known]):
                 break
             vacancy = next(place for place, read in zip(self._places, reads) if not read.card)
@@ -106,7 +111,15 @@ class CardSearch:
             known = _accounts(_without_effect(method, id, (yield _reads_of(self._places))))
             if not known <= set(self._fingerprints):
                 raise Refused(method, id, Outcome.WRONG_CARD_KEY)
+            if not known:
+                yield from self._check_proof(method, id)
         return decision
+
+    def _check_proof(self, method: str, id: UUID | None) -> Rounds[None]:
+        """For a ledger without a fingerprint. If it has cards from release 0.1, the file must find this one."""
+        mark, *reads = _without_effect(method, id, (yield _reads_of([_DEMAND_FOR_PROOF, *map(int.from_bytes, self._ids)])))
+        if mark.card and mark.card.blocked and not _accounts(reads):
+            raise Refused(method, id, Outcome.WRONG_CARD_KEY)
 
     def _among(self, reads: Sequence[Decision]) -> Decision:
         """As `FoundCard::among` in the Rust client."""
@@ -133,7 +146,7 @@ def _decision(result: Decision | Undecided) -> Decision:
     return result
 
 
-def _without_effect(method: str, id: UUID, results: Iterable[Decision | Undecided]) -> list[Decision]:
+def _without_effect(method: str, id: UUID | None, results: Iterable[Decision | Undecided]) -> list[Decision]:
     """For a call that has changed no card so far, and so is not in doubt."""
     try:
         return list(map(_decision, results))

@@ -196,7 +196,8 @@ _ADVICE = {
     Outcome.INVALID: "the ledger cannot use it; check that this machine's clock is not ahead",
     Outcome.FORBIDDEN: "the certificate's role does not allow it; connect with an issuer's",
     Outcome.NO_CURRENCY: "the account has no currency; give it one with set_currency",
-    Outcome.WRONG_CARD_KEY: "the file lacks a key under which the cluster's cards are linked; use its current copy",
+    Outcome.WRONG_CARD_KEY: "the file lacks a key under which the cluster's cards are linked; use its current copy. "
+    "After a migration from 0.1, first prove the key by linking a card that is linked already",
 }
 
 

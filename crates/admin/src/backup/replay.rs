@@ -1,8 +1,10 @@
 //! From a backup's files to each shard's ledger, trusting none of them.
 
+use std::sync::OnceLock;
 use std::{iter, thread};
 
 use bytes::Bytes;
+use client::CardKey;
 use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
@@ -11,6 +13,7 @@ use types::{Decided, Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot}
 use crate::backup::files::{decode_segment, read_all, read_unchecked};
 use crate::backup::manifest::Contents;
 use crate::backup::{BackupError, Manifest, Place, ShardFiles, Summary};
+use crate::migrate::cards::Census;
 use crate::migrate::records::{self, Terms};
 
 /// This part of the machine's memory is left for the files on their way, and for whatever else runs there.
@@ -22,6 +25,7 @@ pub struct Backup {
     place: Place,
     contents: Contents,
     summary: Summary,
+    has_old_cards: OnceLock<bool>,
     pub(crate) memory: Memory,
     /// How many bytes the process may take.
     pub(crate) most_memory: u64,
@@ -50,6 +54,7 @@ impl Backup {
             place,
             contents,
             summary,
+            has_old_cards: OnceLock::new(),
             memory,
             most_memory: usable - usable / SPARED_PART,
             trust_replay_through: None,
@@ -108,10 +113,13 @@ impl Backup {
     pub(crate) fn replay(&self, shard: ShardId) -> Result<Ledger, BackupError> {
         tracing::info!("rebuilding shard {} of the backup", shard.0);
         let files = ShardReader { backup: self, shard };
-        let (old, _) = match &self.contents {
+        let old = match &self.contents {
             Contents::Current(manifest) => return Ok(files.replay(manifest, Slot::NEVER)?.0),
-            Contents::Old(old) => old.replay(shard.0, &files, Slot::NEVER.0)?,
+            Contents::Old(old) => old,
         };
+        let demands_proof = self.summary.shard_map.shard_for(CardKey::DEMAND_FOR_PROOF.key()) == shard
+            && self.has_cards(old)?;
+        let (old, _) = old.replay(shard.0, &files, Slot::NEVER.0)?;
         // Its own budgets are not to decide whether it fits, as today's records may be larger. Those of the new cluster will.
         let (mut settings, Summary { next_hash_key: hash_key, time, .. }) =
             (self.summary.settings, &self.summary);
@@ -128,8 +136,22 @@ impl Backup {
             memory: &Memory::default(),
             currency: None,
             upgraded: *time,
+            demands_proof,
         };
         records::ledger(&old, &terms, *time)?.map_err(|misfit| BackupError::Misfit(shard, misfit))
+    }
+
+    fn has_cards(&self, old: &legacy::Backup) -> Result<bool, BackupError> {
+        if let Some(&known) = self.has_old_cards.get() {
+            return Ok(known);
+        }
+        let mut census = Census::default();
+        for shard in self.summary.shards() {
+            if !census.is_settled() {
+                census.count(&old.replay(shard.0, &ShardReader { backup: self, shard }, Slot::NEVER.0)?.0);
+            }
+        }
+        Ok(*self.has_old_cards.get_or_init(|| census.has_cards()))
     }
 }
 

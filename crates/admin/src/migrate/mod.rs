@@ -12,6 +12,7 @@
 //!    never settled again: the folders' records say what is left to do.
 //! 4. Begin the voters' chains, and only then remove the records.
 
+pub(crate) mod cards;
 mod error;
 pub(crate) mod records;
 mod shard;
@@ -32,6 +33,7 @@ use serde::Serialize;
 use storage::{Disk, FileDisk, StoreError};
 use types::{Configuration, Currency, Epoch, ShardId, Slot};
 
+use self::cards::Census;
 use self::shard::Shard;
 
 /// A shard is in memory under the old rules and the new at once, and its tables grow by doubling.
@@ -100,10 +102,21 @@ fn migrate_on<D: Disk>(
     let fitting = net::host::usable_memory() / cluster.budgets.total().saturating_mul(BUDGETS_FOR_A_SHARD);
     let threads = net::host::usable_cores().min(fitting as usize);
     let upgraded = shards.iter().map(Shard::cut_time).max().expect("a cluster has a shard");
-    let shards = in_parallel(threads, shards, |shard| shard.prepare(chosen, upgraded))?;
-    let switched = in_parallel(threads, shards, |shard| shard.switch(&open))?;
+    let census = Mutex::new(Census::default());
+    let shards = if shards.iter().any(|it| it.may_demand_proof() && it.is_unconverted()) {
+        in_parallel(threads, shards, |shard| shard.count_cards(&census).map(|()| shard))?
+    } else {
+        shards
+    };
+    let has_cards = census.into_inner().unwrap().has_cards();
+    let shards = in_parallel(threads, shards, |shard| shard.prepare(chosen, upgraded, has_cards))?;
+    // The census needs the old state of every shard, so the one that keeps its result is switched before any other.
+    let (first, others) = shards.into_iter().partition(Shard::may_demand_proof);
+    let switch = |shards| in_parallel(threads, shards, |shard: Shard<_>| shard.switch(&open));
+    let mut switched = Vec::from_iter(switch(first)?.into_iter().chain(switch(others)?).flatten());
+    switched.sort_by_key(|(configuration, _)| configuration.shard);
 
-    let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().flatten().unzip();
+    let (configurations, replicas): (Vec<_>, Vec<_>) = switched.into_iter().unzip();
     if !configurations.is_empty() {
         arbiter::initialize_with(cluster, &configurations)?;
     }

@@ -1,5 +1,6 @@
 //! From the frozen types of earlier releases to today's. This is the one place that knows both.
 
+use client::CardKey;
 use ledger::{
     AccountRecord, AnswerRecord, Builder, ControlsRecord, HoldRecord, Ledger, Memory, Misfit, OutOfMemory,
     Start,
@@ -19,6 +20,8 @@ pub(crate) struct Terms<'a> {
     pub currency: Option<Currency>,
     /// When the old rules ended on the last of all shards. A restore may put any two shards' accounts together.
     pub upgraded: UnixTime,
+    /// Whether it gets [`CardKey::DEMAND_FOR_PROOF`].
+    pub demands_proof: bool,
 }
 
 /// A ledger with all that `old` has, which is at ledger time `time`.
@@ -39,12 +42,15 @@ pub(crate) fn ledger(
         upgraded_millis: terms.upgraded.millis(),
     };
     let mut builder = Builder::new(terms.shard, terms.settings, terms.hash_key, terms.memory, start)?;
-    Ok(fill(&mut builder, old, terms.currency).map(|()| builder.finish()))
+    Ok(fill(&mut builder, old, terms).map(|()| builder.finish()))
 }
 
-fn fill(builder: &mut Builder, old: &legacy::Ledger, currency: Option<Currency>) -> Result<(), Misfit> {
-    old.accounts().try_for_each(|it| builder.add_account(account(it, currency)))?;
+fn fill(builder: &mut Builder, old: &legacy::Ledger, terms: &Terms) -> Result<(), Misfit> {
+    old.accounts().try_for_each(|it| builder.add_account(account(it, terms.currency)))?;
     old.cards().try_for_each(|it| builder.add_card(CardId(it.id), AccountId(it.account), it.is_blocked))?;
+    if terms.demands_proof {
+        builder.add_card(CardKey::DEMAND_FOR_PROOF, AccountId(0), true)?;
+    }
     old.remembered().try_for_each(|it| builder.add_answer(answer(it)))
 }
 

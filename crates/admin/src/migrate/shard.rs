@@ -1,9 +1,10 @@
 //! The steps of one shard's migration.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
+use client::CardKey;
 use config::Cluster;
 use ledger::Memory;
 use storage::conversion::{self, Conversion, Record, Stage};
@@ -13,6 +14,7 @@ use types::{
 };
 
 use super::MigrateError;
+use super::cards::Census;
 use super::records::{self, Terms};
 
 /// What is left to do for a shard.
@@ -74,10 +76,6 @@ impl<'a> Shard<'a> {
         Ok(Self { cluster, id, work, old_folders, chosen, replicas: () })
     }
 
-    pub fn is_unconverted(&self) -> bool {
-        matches!(self.work, Work::Convert(..))
-    }
-
     pub fn open<D: Disk>(
         self,
         open: impl Fn(&Path) -> Result<D, StoreError>,
@@ -107,6 +105,10 @@ impl<'a> Shard<'a> {
 }
 
 impl<Replicas> Shard<'_, Replicas> {
+    pub fn is_unconverted(&self) -> bool {
+        matches!(self.work, Work::Convert(..))
+    }
+
     /// The ledger time at which the old rules end on it, or zero if it was finished before.
     pub fn cut_time(&self) -> UnixTime {
         match &self.work {
@@ -116,11 +118,38 @@ impl<Replicas> Shard<'_, Replicas> {
             Work::Nothing => UnixTime(0),
         }
     }
+
+    /// Whether it has the place of [`CardKey::DEMAND_FOR_PROOF`], unless it was finished before.
+    pub fn may_demand_proof(&self) -> bool {
+        match &self.work {
+            Work::Convert(_, it) | Work::Switch(Record { configuration: it, .. }) => {
+                it.shard_map().shard_for(CardKey::DEMAND_FOR_PROOF.key()) == self.id
+            }
+            Work::Nothing => false,
+        }
+    }
+
+    /// Shows its old state to the `census`, if that still needs it.
+    pub fn count_cards(&self, census: &Mutex<Census>) -> Result<(), MigrateError> {
+        if let Work::Convert(settled, _) = &self.work
+            && !census.lock().unwrap().is_settled()
+        {
+            tracing::info!("looking for cards in shard {}", self.id.0);
+            let old = settled.replay(|_| Ok::<_, MigrateError>(()))?;
+            census.lock().unwrap().count(&old);
+        }
+        Ok(())
+    }
 }
 
 impl<D: Disk> Shard<'_, Replicas<D>> {
     /// Gives every replica the feed up to the cut, the new checkpoint's parts, and the record of both.
-    pub fn prepare(self, currency: Option<Currency>, upgraded: UnixTime) -> Result<Self, MigrateError> {
+    pub fn prepare(
+        self,
+        currency: Option<Currency>,
+        upgraded: UnixTime,
+        has_cards: bool,
+    ) -> Result<Self, MigrateError> {
         let Work::Convert(settled, configuration) = &self.work else { return Ok(self) };
         let each = |step: &dyn Fn(&Conversion<D>) -> Result<(), StoreError>| {
             self.replicas.iter().try_for_each(|(_, it)| step(it))
@@ -146,8 +175,8 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
         }
 
         let (settings, hash_key) = (&configuration.settings, configuration.hash_key);
-        let terms =
-            Terms { shard: self.id, settings, hash_key, memory: &Memory::default(), currency, upgraded };
+        let (memory, demands_proof) = (&Memory::default(), has_cards && self.may_demand_proof());
+        let terms = Terms { shard: self.id, settings, hash_key, memory, currency, upgraded, demands_proof };
         let time = self.cut_time();
         let mut ledger =
             records::ledger(&old, &terms, time)?.map_err(|misfit| MigrateError::Misfit(self.id.0, misfit))?;

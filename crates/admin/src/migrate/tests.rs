@@ -18,7 +18,8 @@ use storage::{Access, Disk, DiskFile, FileDisk, Identity, Store};
 use tempfile::TempDir;
 use types::feed::{Block, Change};
 use types::{
-    AccountId, Entry, Kind, MemberId, Position, ReplicaId, Request, RequestId, Results, ShardId, Statement,
+    AccountId, CardRequest, Entry, Kind, MemberId, Position, ReplicaId, Request, RequestId, Results, ShardId,
+    Statement,
 };
 
 use super::{MigrateError, Migrated, migrate, migrate_on};
@@ -141,6 +142,11 @@ impl Sample {
                     (first.outcome, first.position, first.balance)
                 );
             }
+            let mark = client::CardKey::DEMAND_FOR_PROOF;
+            if state.has(mark.key().0) {
+                let (.., link) = state.send(CardRequest::Read.request(mark, RequestId(0), &mut [0; 8]));
+                assert_eq!(link.last(), Some(&1), "the sample has cards, so the mark is there and blocked");
+            }
             if state.has(PAYER) {
                 self.has_the_payers_holds(&mut state);
             }
@@ -230,8 +236,12 @@ impl State {
         id: RequestId,
         amount: u64,
     ) -> (types::Outcome, Position, i64, Vec<u8>) {
+        self.send(Request { kind, id, account, amount, payload: &[] })
+    }
+
+    fn send(&mut self, request: Request) -> (types::Outcome, Position, i64, Vec<u8>) {
         let (mut command, mut body, mut answer) = (Vec::new(), Vec::new(), None);
-        Request { kind, id, account, amount, payload: &[] }.encode(&mut command);
+        request.encode(&mut command);
         Entry::push_frame(&mut body, ReplicaId(0), &command);
         let (last, time) =
             (self.ledger.applied(), self.configuration.schedule().time_of(self.configuration.first_slot));

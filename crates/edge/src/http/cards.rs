@@ -109,7 +109,7 @@ async fn link_card(caller: Caller, id: Key, Body(body): Body<Link>) -> Result<An
     // A link cannot be undone, and the card's shard cannot tell whether the account exists.
     Ok(match caller.send(Order::read(Kind::READ, account).request()).await {
         Reply::Decided(read) if read.is_ok() => {
-            cards.register(caller.client()).await.map_err(Problem::of)?;
+            cards.register(body.number.0, caller.client()).await.map_err(Problem::of)?;
             let card = card_of(&caller, body.number).await?;
             let answer = ask_about(&caller, card, id.0, CardRequest::Link(account)).await;
             let ids = cards.key().card_ids(body.number.0).collect();

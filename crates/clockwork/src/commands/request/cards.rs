@@ -190,12 +190,12 @@ fn find_id(
 ) -> Result<CardId, Outcome> {
     let client = || connection.client().ok_or(Outcome::UNAVAILABLE);
     if let CardRequest::Link(_) = asked {
-        wait_for(key.register(&client()?))?;
+        wait_for(key.register_for(number, &client()?))?;
     }
     let reader = client()?;
     let found = wait_for(key.find(number, |card| reader.read_card(card)))?;
     match wait_for(key.fit(&client()?))? {
-        KeyFit::Outdated if found.link.is_some() => Ok(found.id),
+        KeyFit::Outdated | KeyFit::Unproven if found.link.is_some() => Ok(found.id),
         fit => fit.finds_every_card().then_some(found.id).ok_or(Outcome::WRONG_CARD_KEY),
     }
 }
