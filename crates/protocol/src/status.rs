@@ -243,6 +243,9 @@ pub struct CheckpointStatus {
     pub digest: Digest,
     /// The size of its parts.
     pub bytes: u64,
+    /// The slot of the one that is being written.
+    #[serde(default)]
+    pub next: Option<Slot>,
 }
 
 /// Totals since the process started.

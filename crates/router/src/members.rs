@@ -52,6 +52,8 @@ pub(crate) struct Members {
     active: Vec<ShardId>,
     /// For each shard in which a replica of this process was displaced, the epoch in which it learned that.
     displaced_in: BTreeMap<ShardId, Epoch>,
+    /// In how many files the members that it no longer has had found corruption.
+    pub(crate) earlier_corruption: u64,
     /// The members that have failed, and when each is to start again.
     failed: BTreeMap<MemberId, Moment>,
     /// Who made each local call that has yet to end, under which number, and whom it is for.
@@ -78,6 +80,7 @@ impl Members {
             witnesses: BTreeMap::new(),
             active: Vec::new(),
             displaced_in: BTreeMap::new(),
+            earlier_corruption: 0,
             failed: BTreeMap::new(),
             local_calls: BTreeMap::new(),
             refusals: VecDeque::new(),
@@ -138,6 +141,7 @@ impl Members {
             Aftermath::Restarts => _ = self.failed.insert(member, self.now.monotonic + RESTART_DELAY),
             Aftermath::Withdraws => self.config.has_room = false,
         }
+        self.earlier_corruption += self.get_mut(member).map_or(0, |it| it.counters().corruption_found);
         if member.replica.is_witness() {
             self.witnesses.remove(&member.shard);
             self.active.retain(|&shard| shard != member.shard);
@@ -355,6 +359,7 @@ impl Members {
                 closed @ (member, Action::Close) => {
                     let replica = self.replica.take().expect("only a replica closes");
                     self.displaced_in.insert(member.shard, replica.epoch());
+                    self.earlier_corruption += replica.counters().corruption_found;
                     self.witnesses.values_mut().for_each(|witness| witness.due = Moment(0));
                     return Some(closed);
                 }

@@ -49,6 +49,11 @@ impl Process {
         self.members.as_mut()?.replica.as_deref_mut()
     }
 
+    /// In how many files the members that it no longer has had found corruption.
+    pub fn earlier_corruption(&self) -> u64 {
+        self.members.as_ref().map_or(0, |it| it.earlier_corruption)
+    }
+
     /// Its replica, and then its witnesses.
     pub fn members(&self) -> impl Iterator<Item = &Node> {
         self.members.iter().flat_map(Members::iter)

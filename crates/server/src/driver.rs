@@ -525,6 +525,7 @@ impl Driver {
             timings: Timings { answer: self.outside.router.latencies(), ..self.timings.clone() },
             faults: self.faults.clone(),
             lacks_revocation_list: false,
+            earlier_corruption: self.process.earlier_corruption(),
         }
     }
 }

@@ -154,7 +154,12 @@ impl Checkpoints {
 
     pub fn status(&self) -> CheckpointStatus {
         let Point { slot, digest } = self.fingerprint();
-        CheckpointStatus { slot, digest, bytes: self.published.bytes() }
+        let next = match &self.stage {
+            Stage::Writing(draft) => Some(draft.slot),
+            Stage::Publishing { checkpoint, .. } => Some(checkpoint.image.applied.slot),
+            Stage::Idle | Stage::Republishing(_) => None,
+        };
+        CheckpointStatus { slot, digest, bytes: self.published.bytes(), next }
     }
 
     /// What the next checkpoint may be expected to write, if it follows a log of `log_bytes`.
@@ -417,7 +422,7 @@ impl Checkpoints {
         }
         self.replay_from = replay_from;
         (self.written_bytes, self.garbage_bytes) = (written, self.garbage.iter().map(|id| id.bytes()).sum());
-        let CheckpointStatus { slot, digest, bytes } = self.status();
+        let CheckpointStatus { slot, digest, bytes, .. } = self.status();
         cx.counters.checkpoints += 1;
         cx.tell(Event::Checkpointed { slot, digest, bytes, written });
     }

@@ -79,6 +79,9 @@ pub struct Report<S> {
     /// Whether it cannot use its `revoked.pem`.
     #[serde(default)]
     pub lacks_revocation_list: bool,
+    /// In how many files the members that it no longer has had found corruption.
+    #[serde(default)]
+    pub earlier_corruption: u64,
 }
 
 impl ProcessReport {
@@ -154,6 +157,7 @@ impl ProcessReport {
             timings,
             faults,
             lacks_revocation_list,
+            earlier_corruption,
         } = self;
         let status = status?;
         Some(Report {
@@ -173,6 +177,7 @@ impl ProcessReport {
             timings,
             faults,
             lacks_revocation_list,
+            earlier_corruption,
         })
     }
 }

@@ -396,6 +396,7 @@ impl Subject<'_> {
     /// The disk that the replica and the witnesses share.
     fn device(&self, page: &mut Exposition) {
         let corrupt: u64 = self.report.statuses().map(|it| it.counters.corruption_found).sum();
+        let corrupt = corrupt + self.report.earlier_corruption;
         page.counter("corruption_found", "Files in which corruption was found", corrupt);
         let help = "Writing and syncing one batch of a log";
         page.histogram("sync_seconds", help, &self.report.timings.sync, Resolution::Fine);

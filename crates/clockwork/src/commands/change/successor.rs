@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use protocol::Stage;
+use protocol::{Stage, State};
 use server::admin::{self, AfterDrain, Lineup};
 use types::{Configuration, NodeId, NodeSet, ReplicaSet};
 
@@ -78,7 +78,8 @@ pub fn hand_over(
         ensure!(is_ready, "{} has yet to catch up", cluster.grid.name(successor));
         Ok(())
     };
-    timeout.until(copy).with_context(|| format!("{name} was not drained"))?;
+    (timeout.until(copy).and_then(|()| wait_until_compared(cluster, node, timeout)))
+        .with_context(|| format!("{name} was not drained"))?;
     // The standbys learn a moment late of the epoch that named the recruit, and until then the node refuses.
     let order = || {
         expect_dispensable(cluster, NodeSet::only(node))?;
@@ -92,6 +93,21 @@ pub fn hand_over(
     timeout.until(has_place).with_context(|| format!("{heir} has not taken over, so start {name} again"))?;
     output_mode.say(format!("{heir} has the place of {name}."));
     Ok(successor)
+}
+
+/// The successor may have copied a checkpoint that `node` is still writing. Only once that is compared can its state go (Rule 4).
+fn wait_until_compared(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<()> {
+    let state = timeout.until(|| {
+        let status = admin::status(cluster, node)?.status;
+        let Some(next) = status.checkpoint.and_then(|it| it.next) else { return Ok(status.state) };
+        for peer in Lineup::known_to(&status).replicas().without(node).iter() {
+            let theirs = admin::status(cluster, peer)?.status.checkpoint;
+            ensure!(theirs.is_none_or(|it| it.slot != next), "it has yet to compare its checkpoint");
+        }
+        Ok(status.state)
+    })?;
+    ensure!(state != State::Diverged, "the replicas disagree; see `clockwork status`");
+    Ok(())
 }
 
 /// The recruit for the place of `node`.
