@@ -105,6 +105,23 @@ impl BackupSources {
         self.replicas.rotate_left(1);
     }
 
+    /// One replica may have published a checkpoint that a slower one has yet to compare (Rule 4). The oldest is no such one.
+    pub fn turn_to_oldest_checkpoint(&mut self) {
+        let (call, patience) =
+            (PeerCall::BackupRead(self.shard, BackupReadRequest::Checkpoint), self.patience());
+        let slots = self.replicas.iter_mut().enumerate().filter_map(|(place, (_, link))| {
+            let began = Instant::now();
+            match link.call_watching(&call, &mut || began.elapsed() <= patience) {
+                Ok(PeerReply::Transfer(TransferReply::Checkpoint(it))) => {
+                    Some((it.image.applied.slot, place))
+                }
+                _ => None,
+            }
+        });
+        let oldest = slots.min().map_or(0, |(_, place)| place);
+        self.replicas.rotate_left(oldest);
+    }
+
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
         self.ask(BackupReadRequest::HashKey, |reply| match reply {
             TransferReply::HashKey(key) => Some(key),

@@ -94,6 +94,9 @@ impl Copier {
         if self.starts > MOST_STARTS + self.backup_sources.slow_calls() {
             return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
+        if self.starts == 1 {
+            self.backup_sources.turn_to_oldest_checkpoint();
+        }
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
         let end = checkpoint.image.applied;
         tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());
