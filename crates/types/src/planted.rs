@@ -58,6 +58,8 @@ pub enum Bug {
     CountTimeAlone,
     /// Rule 5: a node counts the time that passes from what most wall clocks show, although the log or another clock is far beyond.
     CountFromOldClocks,
+    /// Rule 5: a count that began before any voter was heard stands, although their clocks are far beyond it.
+    CountOutrunsVoters,
     /// Rule 5: the count of time goes on from the last commit, so small steps of all wall clocks do not add up.
     CountFromLastCommit,
     /// Rule 5: nodes that all start during a leap of all wall clocks believe them, whatever the voters have seen.
@@ -443,6 +445,10 @@ pub enum Bug {
     UnlistedIgnoresRetiredWitness,
     /// An accepted loss waits for a closed stretch that its witness no longer has.
     LossAwaitsWipedStretch,
+    /// An accepted loss does without a member that the proposer does not hear, although all had answered the operator.
+    LossDropsUnheardMember,
+    /// A member seals for a joiner although its ledger has a backlog.
+    SealOverBacklog,
     /// The operator cannot give up a witness that has only a closed stretch.
     ClosedStretchIsNeverGivenUp,
     /// The successor of a replica that is moved is ready before it has the older feed.

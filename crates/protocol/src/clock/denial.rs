@@ -37,11 +37,18 @@ pub struct Denial<S> {
     seen: Option<UnixTime>,
     wait: LeapWait,
     deniers: Deniers,
+    has_heard_voters: bool,
 }
 
 impl<S> Default for Denial<S> {
     fn default() -> Self {
-        Self { elapsed: None, seen: None, wait: LeapWait::default(), deniers: Deniers::default() }
+        Self {
+            elapsed: None,
+            seen: None,
+            wait: LeapWait::default(),
+            deniers: Deniers::default(),
+            has_heard_voters: false,
+        }
     }
 }
 
@@ -77,6 +84,13 @@ impl<S: Copy + Ord> Denial<S> {
         C: Iterator<Item = (S, (Incarnation, Moment), UnixTime)>,
     {
         self.count_on(heard, clocks());
+        if !heard.voters.is_empty() && !std::mem::replace(&mut self.has_heard_voters, true) {
+            // A process hears its peers first. It keeps no count that it would not have begun now, unless that denies a leap.
+            let is_kept = self.denies_leap() || Bug::CountOutrunsVoters.is_planted();
+            if self.elapsed.take_if(|it| !is_kept && heard.may_be_behind(it.furthest())).is_some() {
+                self.count_on(heard, clocks());
+            }
+        }
         if let Some(time) = self.time_to_count_from(heard) {
             (self.elapsed, self.deniers) = (Some(Elapsed::since(time)), Deniers::default());
             self.count_on(heard, clocks());
