@@ -363,6 +363,7 @@ impl Reconfiguration {
     ) -> bool {
         cx.since(*self.seal_due_at.get_or_insert(cx.awake)) < cx.timing.working_off
             && has_backlog
+            && !Bug::SealOverBacklog.is_planted()
             && evidence.configuration.member_set().replicas().len() > 1
     }
 
