@@ -444,10 +444,20 @@ impl<'a> View<'a> {
                 .then_some(Anchors { nodes: longest?, cold: true, loss: None })
                 .ok_or(missing);
         }
+        // A member that falls silent, if only for a restart, must not turn the loss of a folder into that of every other copy.
+        let unheard =
+            self.configuration.member_set() - self.such_that(|it| it.standing != Standing::Recovering);
+        if !unheard.is_empty()
+            && self.loss_accepted.is_some_and(|it| it.awaits_members)
+            && !Bug::LossDropsUnheardMember.is_planted()
+        {
+            return Err(Stuck::Missing { shard, missing: Names::all(shard, unheard) });
+        }
         // Where the operator gives up only folders, and a member's own is left, the retired copies go on counting.
         let is_kept = |nodes: &ReplicaSet| {
             let placed = allowed & self.configuration.roster(self.sets);
-            !elsewhere.is_empty() && placed.iter().any(|it| self.durable(it) == self.shortest_log(*nodes))
+            let has_all = |it| !elsewhere.is_empty() && self.durable(it) == self.shortest_log(*nodes);
+            placed.iter().any(|it| nodes.contains(it) || has_all(it))
         };
         Ok(match longest.ok().filter(is_kept) {
             Some(nodes) => Anchors { nodes, cold: true, loss: Some(Loss::Risked) },

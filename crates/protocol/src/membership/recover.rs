@@ -215,6 +215,9 @@ pub struct Consent {
     pub epoch: Epoch,
     /// The log that the shard goes on from must reach this slot. Only later answers may be lost.
     pub keep_through: Slot,
+    /// Whether every member answered the operator, who then gave up only folders. Release 0.3 neither says nor heeds this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_members: bool,
 }
 
 impl Consent {
@@ -325,7 +328,8 @@ pub fn accept_loss(
     {
         return Err(LossRefusal::BeforeSplit(split.cut));
     }
-    Ok((Consent { shard, epoch, keep_through }, stuck))
+    let awaits_members = newest.member_set().iter().all(|it| standing(it).is_some());
+    Ok((Consent { shard, epoch, keep_through, awaits_members }, stuck))
 }
 
 #[cfg(test)]

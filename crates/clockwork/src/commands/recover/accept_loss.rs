@@ -150,7 +150,11 @@ fn go_on(cluster: &Cluster, consent: Consent, running: NodeSet) -> anyhow::Resul
     let deadline = Instant::now() + TIMEOUT;
     while let Some((_, stuck)) = waiting(cluster, running).into_iter().find(|(waiting, _)| *waiting == shard)
     {
-        ensure!(Instant::now() < deadline, "the nodes were told, but still {stuck}; see their logs");
+        ensure!(
+            Instant::now() < deadline,
+            "the nodes were told, but still {stuck}; see their logs. If a node that answered is gone now, or the others \
+             cannot hear it, turn it off and run this again"
+        );
         thread::sleep(BETWEEN_LOOKS);
     }
     say!("Shard {} waits no longer. `clockwork status` shows whether anything else does.", shard.0);
@@ -249,7 +253,7 @@ fn explain_loss(
     testimonies: &Testimonies,
     unheard: &Unheard,
 ) {
-    let Consent { shard, epoch, keep_through } = consent;
+    let Consent { shard, epoch, keep_through, .. } = consent;
     say!("In epoch {epoch}, {stuck}.");
     for (&replica, testimony) in testimonies {
         let name = cluster.grid.name(cluster.grid.node(replica, shard));

@@ -23,6 +23,10 @@ fn caught_up(slot: u64) -> Option<Standing> {
     Some(Standing::Joining { durable: at(slot), ready: true, trusted: true })
 }
 
+fn consent(keep_through: u64) -> Consent {
+    Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(keep_through), awaits_members: false }
+}
+
 /// Epoch 5 began after slot 100. Everyone who is heard hears everyone.
 struct Scene {
     configuration: Configuration,
@@ -125,16 +129,35 @@ fn a_cold_start_does_without_a_members_own_folder_only_by_the_operators_leave() 
         let mut scene = Scene::new(&[0, 1], &[restarted(110), other]);
         let missing = Names::all(ShardId(0), ReplicaSet::only(ReplicaId(1)));
         assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));
-        scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
+        scene.loss_accepted = Some(consent(110));
         assert_eq!(scene.outcome(), (vec![0], 110));
         assert_eq!(scene.plan().unwrap().configuration.ended[1].loss, Some(Loss::Risked));
     }
 }
 
 #[test]
+fn the_leave_to_do_without_a_folder_is_none_to_do_without_a_member() {
+    for third in [None, Some(Standing::Recovering)] {
+        let mut scene = Scene::new(&[0, 1, 2], &[restarted(110), Some(Standing::Empty), third]);
+        scene.loss_accepted = Some(Consent { awaits_members: true, ..consent(110) });
+        let missing = Names::all(ShardId(0), ReplicaSet::only(ReplicaId(2)));
+        assert_eq!(scene.plan(), Err(Stuck::Missing { shard: ShardId(0), missing }));
+        scene.loss_accepted = Some(consent(110));
+        assert_eq!(scene.outcome(), (vec![0], 110));
+    }
+}
+
+#[test]
+fn a_folder_that_turns_up_after_the_operators_leave_costs_no_other_copy() {
+    let mut scene = Scene::new(&[0, 1], &[restarted(110), restarted(110)]);
+    scene.loss_accepted = Some(consent(110));
+    assert_eq!(scene.plan().unwrap().configuration.ended[1].loss, Some(Loss::Risked));
+}
+
+#[test]
 fn an_unlisted_folder_counts_once_every_members_host_runs_a_blank_node() {
     let mut scene = Scene::new(&[0, 1], &[Some(Standing::Empty), Some(Standing::Empty), restarted(60)]);
-    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    scene.loss_accepted = Some(consent(60));
     scene.configuration.outside_replicas = ReplicaSet::EMPTY;
     scene.configuration.places = [0, 1].map(|it| (ReplicaId(it), Place::default())).into();
     assert_eq!(scene.outcome(), (vec![2], 60));
@@ -151,7 +174,7 @@ fn an_empty_disk_or_one_short_of_the_last_cut_is_never_the_truth() {
 #[test]
 fn an_accepted_loss_takes_the_earlier_cuts_back_too() {
     let mut scene = Scene::new(&[0], &[None, restarted(60)]);
-    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    scene.loss_accepted = Some(consent(60));
     let configuration = scene.plan().unwrap().configuration;
     assert!(configuration.ended.iter().all(|ended| ended.cut == at(60)));
     assert_eq!(configuration.first_slot, scene.configuration.first_slot, "it never goes back with the cuts");
@@ -177,7 +200,7 @@ fn a_folder_that_a_loss_gave_up_stays_forked_however_many_epochs_follow() {
 #[test]
 fn a_loss_does_without_members_that_may_run_only_from_a_listed_folder() {
     let mut scene = Scene::new(&[0], &[Some(Standing::Empty), restarted(60)]);
-    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    scene.loss_accepted = Some(consent(60));
     assert!(scene.plan().unwrap().configuration.needs_fence());
     scene.configuration.outside_replicas = ReplicaSet::EMPTY;
     assert_eq!(scene.plan(), Err(Stuck::NoGoodDisk { shard: ShardId(0) }));
@@ -196,7 +219,7 @@ fn an_epoch_needs_a_lease_only_while_a_replica_is_away() {
 fn the_first_accepted_loss_is_remembered_when_its_epoch_is_no_longer_listed() {
     let ended = |epoch, loss| Ended { epoch: Epoch(epoch), cut: at(80), loss };
     let mut scene = Scene::new(&[0], &[None, restarted(60)]);
-    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(60) });
+    scene.loss_accepted = Some(consent(60));
     let mut first_old_loss = |before, dropped| {
         scene.configuration.first_old_loss = before;
         scene.configuration.ended = vec![ended(4, None); Configuration::ENDED_KEPT];
@@ -212,7 +235,7 @@ fn the_first_accepted_loss_is_remembered_when_its_epoch_is_no_longer_listed() {
 #[test]
 fn a_node_that_does_not_hear_the_log_which_the_operator_was_shown_goes_on_waiting() {
     let mut scene = Scene::new(&[0, 1, 2], &[None, None, restarted(105)]);
-    scene.loss_accepted = Some(Consent { shard: ShardId(0), epoch: Epoch(5), keep_through: Slot(110) });
+    scene.loss_accepted = Some(consent(110));
     assert!(matches!(scene.plan(), Err(Stuck::Missing { .. })));
 }
 

@@ -120,6 +120,11 @@ fn a_cold_start_is_stuck_until_the_operator_accepts_the_loss() {
     scene.call_arbiter(true);
     assert_eq!(scene.step_after(Duration::from_secs(60)), "read");
     assert!(matches!(scene.machine.stuck(), Some(Stuck::Missing { .. })));
-    scene.machine.accept_loss(Consent { shard: scene.cx.shard(), epoch: Epoch(5), keep_through: Slot(0) });
+    scene.machine.accept_loss(Consent {
+        shard: scene.cx.shard(),
+        epoch: Epoch(5),
+        keep_through: Slot(0),
+        awaits_members: false,
+    });
     assert_eq!((scene.step(), scene.machine.stuck()), ("swap", None));
 }

@@ -195,8 +195,12 @@ impl Changes {
             word.report.unhealthy = Some(Unhealthy::Clock);
         }
         let of_use: ReplicaSet = heard.keys().copied().collect::<ReplicaSet>().replicas() - unfit;
-        let consent =
-            Consent { shard: SHARD, epoch: configuration.epoch, keep_through: proposer.end()?.slot };
+        let consent = Consent {
+            shard: SHARD,
+            epoch: configuration.epoch,
+            keep_through: proposer.end()?.slot,
+            awaits_members: false,
+        };
         let view = View {
             spans_sites: !self.bounds.site.is_empty(),
             overdue: overdue - of_use,
