@@ -22,7 +22,7 @@ Whoever finishes a link under a newer key shows the old ID's dismissals to the n
 | Dismiss only the key that was named | The card's mark goes by the event, so the account would still call the other resolved. |
 | Dismiss the event under the new ID as well | A row may be listed under both IDs, and the old one dismissed as the copy. That would have been this bug again. |
 
-**A lead that is no bug.** An `id_conflict` whose own step is free can be given another step, and a later advice of its own step is then posted too. That is the person's word that they are two payments, which they are if the network has used one ID twice. `--new` does meet the advice, in either order.
+**A lead that we left.** An `id_conflict` whose own step is free can be given another step, and a later advice of its own step is then posted too. That is the person's word that they are two payments, which they are if the network has used one ID twice. For `--new`, see [its own file](doubted-row-is-posted-beside-its-advice.md).
 
 **Tests.** `found/dismissed_copy_from_an_edge_drops_the_files_row.py`, `found/dismissed_conflict_drops_its_original_on_an_unknown_card.py` and `found/edge_lists_a_dismissed_row_again_after_a_change_of_key.py`. In `test_exceptions.py`, the two tests that end in `is_one_exception`,
 `test_an_edge_that_has_only_a_cards_new_id_heeds_a_dismissal_under_its_old_one` and `test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismissed`.

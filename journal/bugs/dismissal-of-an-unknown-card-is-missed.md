@@ -16,21 +16,29 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | Before finalizing, `resolve` took a dismissal that no shard would heed. | It asks for finalizing, as for other such choices. | `unfinalized_resolve_dismisses_a_row_that_a_repeat_posts.py` |
 | A sender that named the account posted the event just after the link. | The card's shard lists its dismissals. `card link`, `card import` and an edge give them to the account before they answer. | `account_takes_a_row_that_was_dismissed_with_its_card.py` |
 | The same after a link from Python or Rust. | `link_card` itself does so before it answers. | `card_linked_from_python_leaves_its_dismissal_behind.py` |
+| After a change of key, an ISO 8583 edge listed it again while its card stayed unknown. | It asks the card's other IDs first. | `iso_lists_a_dismissed_advice_again_after_a_change_of_key.py` |
 | While the card stayed unknown, a repeat got `14`, and after `archive expire` it was listed again. | The card's shard answers the edge's exception with `resolved`. | None. `test_a_dismissed_advice_is_resolved_while_its_card_stays_unknown` shows it. |
 
-**What remains.** A program that sends the bare request, such as a client of release 0.3, tells the account nothing. Nor does one that gives `link_card` only the new ID after a change of key. A sender that names the account can then post the event until the next `clear` or `resolve`,
-as it can before the link. After an expiry or a change of key, that lasts until `clear` meets the row. `found/bare_link_leaves_its_dismissal_behind.py` shows it, and is expected to fail.
+**The last holes.** All that depended on somebody who knew both the card and its account. A bare link, such as that of a client of release 0.3, told the account nothing (`found/bare_link_leaves_its_dismissal_behind.py`).
+Nor did anybody if the key changed, an edge or a program linked the card, and only then was its exception dismissed (`found/advice_dismissed_after_its_link_under_a_new_key_is_posted.py`, from an independent test of the edges).
 
-So is `found/dismissal_under_an_old_card_id_misses_an_edges_link.py`. There the key changes, an edge or a program links the card, and only then is its exception dismissed. `resolve` has only the old ID, and an HTTP edge only the new one, so that edge posts a repeat until `clear` or `card link` has had the number.
-The link cannot tell that the old ID has an exception, since the ledger keeps none. A forwarding link for every card would let a leaked old key find the new cards' numbers, which is what a change of key is to prevent.
+Now every shard keeps such a dismissal for all its accounts, before `resolve` writes anything else. The event is then an `id_conflict` wherever it comes. A split gives it to both halves, and a restore to each new shard.
+We had rejected this twice: first because a corrected row would have been `resolved`, which no longer holds, and then because it becomes a second exception. That is still so, and we now prefer it to a wrong posting.
 
-| Option for that | Why not |
+**What remains.** An HTTP edge has only the card's new ID, and `resolve` only the old one. Unless a link or a command has had the number since the dismissal, or a command before it, a repeat there is listed again, where it should be `resolved`. No money moves unless a person posts it.
+`found/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it, and is expected to fail.
+
+| Rejected | Why |
 | --- | --- |
-| Keep the dismissal on every shard, by its purchase alone | A mistyped card number is the usual reason to dismiss. The corrected row would then be `resolved`, and never be posted. |
+| Have every shard call the event `resolved` | A mistyped card number is the usual reason to dismiss. The corrected row would then never be posted. |
+| Leave a forwarding link for every card that is linked under a newer key | A leaked old key would find the new cards' numbers. Hiding the link under the new key would still double each card's memory. |
+| Tell each account that has got a card since the change of key | A reissue makes those millions. |
+| Refuse the dismissal after a change of key until a command has had the number | An operator may not have an advice's number, and the exception would block `archive expire` for good. |
 | Dismiss only once the card is linked | A stranger's card never is. |
 | Have the link carry the dismissals | A link is one request to the card's shard, which any issuer's client may send, and no request spans two shards. |
 | Decline a bare link of a card that has dismissals | A documented program could then not link that card at all. |
 
-**Cost.** Such a dismissal takes 256 more bytes of `account_memory`, and leaves one more `resolve` in the feed, with a key of zeros. A link takes one more read for each card key. If those get no answer, its outcome is `unknown`.
+**Cost.** Such a dismissal takes 256 more bytes of `account_memory` with its card and on every shard, and leaves one more `resolve` in the feed, with a key of zeros. A link takes one more read for each card key. If those get no answer, its outcome is `unknown`.
+Each event takes one more look in the table of choices. A row whose card is corrected only after its dismissal needs a person again.
 
-**Tests.** `test_a_dismissal_follows_its_card_to_its_account`, `test_a_cards_account_takes_its_dismissals_without_the_archive`, and the scripts.
+**Tests.** `the_dismissal_of_an_unknown_card_is_a_conflict_on_every_account_after_a_split_and_a_restore`, `test_a_row_that_was_dismissed_on_a_card_that_stays_unknown_needs_a_person_on_any_shard`, `test_a_dismissal_follows_its_card_to_its_account`, `test_a_cards_account_takes_its_dismissals_without_the_archive`, and the scripts.

@@ -18,6 +18,14 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 **What remains.** One that was decided before finalizing does not count, even if its payment comes after that. An independent test showed it, and `found/early_partial_reversal_is_lost_across_finalizing.py` is expected to fail.
 It could count just when the payment is decided under rules 9. But neither a stored payment nor its record in the feed says which rules decided it, so both would need a mark. That has not been built.
 
+We later went through three ways around the mark, by reading the code, and built none.
+
+| Way | Obstacle |
+| --- | --- |
+| Store a marked copy of the reversal when its payment is decided | A page of the idempotency table rests on the log, which has no request for such a copy. |
+| Decide the reversal's repeat afresh under rules 9 | It helps only if a repeat comes, and a retry would lose its first answer. |
+| Refuse a payment whose ID has an unmarked partial reversal | Nothing would stand where 300 should, and a late payment's record from the archive does not show such a reversal. |
+
 **Cost.** None.
 
 **Test.** `a_partial_reversal_that_overtakes_the_opening_counts_unless_earlier_rules_have_decided_it` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/audit/partial_reversal_before_the_opening_is_lost.py`.

@@ -37,6 +37,8 @@ Two ways could close that gap, since only the event leads to its hash, and the h
 | Each sender reads the hash first | Built for the edges. The script held, but with one of two shards down, 7 of 12 reversals on the healthy one got `91`. Every cluster would pay that for ever, and Python and Rust would still not read it. It was taken out. |
 | Copy every hash to every shard | Not built. No request lists the hashes, and after `resolve --earlier` there may be millions, for which each shard would need memory for good. |
 
+Refusing to finalize while the ledger has a hash that the archive lacks would not do either. Only the row's file can name its event, so a cluster without that file could never finalize.
+
 **Rejected.**
 
 - A longer list of reasons that may pass. That was tried in two earlier rounds, and does nothing for a dismissal.

@@ -13,6 +13,13 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 **What remains.** An event that comes before that is posted. With the senders started first, the tester's row still came 0.6 s too early. `restore` itself cannot bind them: the backup has only hashes, and replicas that each read the archive could differ.
 [Copying the hashes to every shard](resolutions-bind-nobody.md) would do. By reading, an `upgrade --finalize` that is killed just before its end leaves them unbound too, until it is run again.
 
+Once every shard could keep [an unknown card's dismissal](dismissal-of-an-unknown-card-is-missed.md), we weighed these by reading the code, and built neither.
+
+| Way | Obstacle |
+| --- | --- |
+| Have `restore` give every shard all the hashes in the same way | That table goes by purchase, and a hash names none. It takes a second table and a new part of a checkpoint, and each shard would need memory for every choice of `resolve --earlier`, so a backup might no longer fit. |
+| Have a restored shard refuse events from before its backup until the choices are bound | No shard can tell whether another has hashes, so every such restore would wait. One without its archive would wait for good. |
+
 **Tests.** `a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore` and `found/restore_from_0_3_leaves_dismissals_unbound.py`. `found/row_overtakes_the_dismissals_of_a_restored_0_3.py` is expected to fail.
 
 **Cost.** By the runbook, payments resume one short run of the archiver later.

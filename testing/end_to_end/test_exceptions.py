@@ -312,6 +312,16 @@ def test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismiss
     assert (alone.listed(), clear(cluster, line)[0], alone.books()) == ([], 0, (700, 0))
 
 
+def test_a_row_that_was_dismissed_on_a_card_that_stays_unknown_needs_a_person_on_any_shard(alone):
+    row, _, key = unknown_cards_exception(alone, new_card_number())
+    alone.cluster.run(f"resolve {key} --dismiss")
+    holders = [Holder(alone.cluster) for _ in range(16)]
+    assert {send_row(it.curl, it.account, row["life_cycle"], 700, digest=row["reference"]) for it in holders} == {"id_conflict"}
+    [listed] = holders[0].listed()
+    alone.cluster.run(f"resolve {listed['key']} --purchase {row['life_cycle']} --step P01")
+    assert [it.books()[0] for it in holders] == [700] + [0] * 15
+
+
 def test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open(alone):
     cluster = alone.cluster
     _, line, _ = unknown_cards_exception(alone, new_card_number())

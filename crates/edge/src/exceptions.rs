@@ -4,7 +4,7 @@
 //! for what it refuses itself. These are the refusals that it does not see, or cannot know to be final.
 
 use client::{Client, Decision, Outcome, Reply};
-use types::{AccountId, CardId, CardRequest, Event, EventClass, Exception, RequestId};
+use types::{AccountId, CardId, CardRequest, Currency, Event, EventClass, Exception, RequestId};
 
 use crate::Order;
 use crate::caller::Caller;
@@ -62,7 +62,6 @@ pub(crate) async fn record(caller: &Caller, exception: &Order, reason: Outcome) 
 
 /// Refuses an event that was dismissed while its card, which has these IDs, was unknown. No account could keep that choice.
 ///
-/// Each is kept under its key, which may be on any shard, so they are read only if the card's own shard says that there are some.
 /// The card's link must have been read first: whoever dismisses it later then finds the link, and goes to the account.
 pub(crate) async fn heed_dismissal(
     caller: &Caller,
@@ -72,6 +71,27 @@ pub(crate) async fn heed_dismissal(
     let Some((request, annotations)) = order.request().split() else { return Ok(()) };
     let exception = Event::parse(&request).and_then(|event| for_refusal(&event, Outcome::UNKNOWN_CARD));
     let Some(exception) = exception else { return Ok(()) };
+    if !is_dismissed(caller, cards, (request.id, annotations.currency), &exception).await? {
+        return Ok(());
+    }
+    // After a change of the card key, whoever dismissed it may not have seen that it had been applied.
+    let retry = caller.send(order.request().for_retry_only(&mut Vec::new()));
+    match decided(retry.await) {
+        Ok(_) => Ok(()),
+        Err(Outcome::UNAVAILABLE) => Err(Outcome::UNAVAILABLE),
+        Err(_) => Err(Outcome::RESOLVED),
+    }
+}
+
+/// Whether the exception has been dismissed under any of these IDs of its card.
+///
+/// Each dismissal is kept under its key, which may be on any shard, so they are read only if the card's own shard says that there are some.
+pub(crate) async fn is_dismissed(
+    caller: &Caller,
+    cards: Vec<CardId>,
+    (purchase, currency): (RequestId, Option<Currency>),
+    exception: &Exception,
+) -> Result<bool, Outcome> {
     let marks = Vec::from_iter(cards.iter().map(|card| caller.send(card.ask_for_dismissals(&mut [0; _]))));
     for (card, mark) in cards.into_iter().zip(marks) {
         if decided(mark.await)?.balance == 0 {
@@ -79,24 +99,14 @@ pub(crate) async fn heed_dismissal(
         }
         // An edge's exception has the second of these, and that of `clear` the first. A link after a change of key leaves the third.
         for account in [AccountId(0), card.key(), Client::UNDER_ANOTHER_ID] {
-            let key = Exception { card: Some(card), ..exception.clone() }.key(
-                account,
-                request.id,
-                annotations.currency,
-            );
+            let key = Exception { card: Some(card), ..exception.clone() }.key(account, purchase, currency);
             let read = Order::about_card(key.card(), RequestId::default(), CardRequest::Read);
             if decided(caller.send(read.request()).await)?.is_ok() {
-                // After a change of the card key, whoever dismissed it may not have seen that it had been applied.
-                let retry = caller.send(order.request().for_retry_only(&mut Vec::new()));
-                return match decided(retry.await) {
-                    Ok(_) => Ok(()),
-                    Err(Outcome::UNAVAILABLE) => Err(Outcome::UNAVAILABLE),
-                    Err(_) => Err(Outcome::RESOLVED),
-                };
+                return Ok(true);
             }
         }
     }
-    Ok(())
+    Ok(false)
 }
 
 fn decided(read: Reply) -> Result<Decision, Outcome> {

@@ -3,7 +3,7 @@
 //! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
 //! controls, profile and resolutions, and every entry of the idempotency table.
 //!
-//! Only the horizon belongs to a shard. An ID that any of the old shards had forgotten may have been applied, so
+//! Every shard has the dismissals of unknown cards. Only the horizon belongs to one shard. An ID that any of the old shards had forgotten may have been applied, so
 //! the new shard starts from the latest of their horizons.
 //!
 //! The result depends on nothing but the old shards, their order and the arguments, so the replicas of a new shard
@@ -90,7 +90,12 @@ impl Resharder {
             bare.set_currency(bare.currency().or(self.currency.filter(|_| !account.is_card())));
             add_account(new, bare, &annex).ok_or(Misfit::Accounts)?;
         }
-        old.resolutions.iter().filter(|it| wanted(it.account)).for_each(|it| new.resolutions.add(*it));
+        for it in old.resolutions.iter() {
+            let is_due = if it.is_for_all() { !new.resolutions.has(it) } else { wanted(it.account) };
+            if is_due {
+                new.resolutions.add(*it);
+            }
+        }
         // Copies give way only now, as the order of the accounts is no part of the old shard's state.
         new.make_room(0, 0);
         new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;

@@ -16,7 +16,7 @@ use crate::{Part, PartKey};
 pub const RESOLUTION_BYTES: u64 = 256;
 
 /// One resolved event.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Resolved {
     pub account: AccountId,
     pub purchase: RequestId,
@@ -31,6 +31,14 @@ pub struct Resolved {
 }
 
 impl Resolved {
+    /// Each shard keeps the dismissals of unknown cards under this number. An account that has it only shares its cards' dismissals too.
+    pub const ALL: AccountId = AccountId(u64::MAX);
+
+    /// Whether it belongs on every shard.
+    pub fn is_for_all(&self) -> bool {
+        self.account == Self::ALL && self.card != 0 && self.note == 0
+    }
+
     /// Appends `account u64 | purchase u128 | event | currency u16, or 0 | note u64 | card u64 | choice`.
     fn encode(&self, out: &mut Vec<u8>) {
         out.extend(self.account.0.to_le_bytes());
@@ -108,6 +116,10 @@ impl Resolutions {
         self.between(account, RequestId(0), RequestId(u128::MAX))
     }
 
+    pub fn has(&self, resolved: &Resolved) -> bool {
+        self.of_purchase(resolved.account, resolved.purchase).any(|it| it == resolved)
+    }
+
     pub fn sum(&self) -> Sum {
         *self.sum
     }
@@ -140,10 +152,10 @@ impl Resolutions {
         self.all.push(Some(resolved));
     }
 
-    /// Keeps only those of the accounts that are `own`. This cannot be undone.
+    /// Keeps only those of the accounts that are `own`, and those for all. This cannot be undone.
     pub fn narrow(&mut self, is_own: impl Fn(AccountId) -> bool) {
         let Self { all, mut snapshot, .. } = std::mem::replace(self, Self::new());
-        all.iter().flatten().filter(|it| is_own(it.account)).for_each(|it| self.add(*it));
+        all.iter().flatten().filter(|it| is_own(it.account) || it.is_for_all()).for_each(|it| self.add(*it));
         if !snapshot.owed.is_empty() {
             snapshot.before_split.get_or_insert(all);
         }

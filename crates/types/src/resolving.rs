@@ -21,6 +21,8 @@ pub enum ResolvingMode {
     Read,
     /// Only tell one of the account's choices. The key is its number, from 0 on. See [`Resolving::in_listing`].
     List,
+    /// Only keep the dismissal of an unknown card's event, for every account of the shard. Any of them may have that card.
+    KeepForAll,
 }
 
 /// `mode u8 | knows of a conflict u8 | resolution | purchase u128 | event | note's digest u64 | card's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
@@ -117,7 +119,7 @@ impl Resolving {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        use ResolvingMode::{Apply, Keep, List, Read, Vouch};
+        use ResolvingMode::{Apply, Keep, KeepForAll, List, Read, Vouch};
         const WRONG: Malformed = Malformed("a resolution's command makes no sense");
         let record = |reader: &mut Reader| match reader.u8()? {
             0 => Ok(None),
@@ -125,7 +127,9 @@ impl Resolving {
             _ => Err(WRONG),
         };
         Ok(Self {
-            mode: *[Apply, Vouch, Keep, Read, List].get(usize::from(reader.u8()?)).ok_or(WRONG)?,
+            mode: *[Apply, Vouch, Keep, Read, List, KeepForAll]
+                .get(usize::from(reader.u8()?))
+                .ok_or(WRONG)?,
             knows_conflict: *[false, true].get(usize::from(reader.u8()?)).ok_or(WRONG)?,
             resolution: Resolution::decode(reader)?,
             purchase: RequestId(reader.u128()?),

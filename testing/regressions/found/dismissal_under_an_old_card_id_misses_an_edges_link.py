@@ -1,7 +1,7 @@
-"""An HTTP edge posts a row that was dismissed under its card's old ID, after an edge had linked the card under a new key (CLEAR-9).
+"""An HTTP edge lists a row again that was dismissed under its card's old ID, after an edge had linked the card under a new key (CLEAR-9).
 
 Expected: `resolved`.
-Came: `ok`, and 700 are debited.
+Came: `id_conflict`, which a person can post.
 Cause: only the card's number leads from one ID to the other, and `resolve` has none.
 --control: the key stays.
 """

@@ -18,6 +18,7 @@ use super::reasons::is_lasting;
 use super::unknown_cards::{accounts_of, newer_id};
 use super::{Case, Cases, Sent};
 use crate::bulk::Sender;
+use crate::clear::account_of_each_shard;
 use crate::link::until_answered;
 
 /// The [digest](Resolution::digest) of the choice that is kept under each key, if any is.
@@ -41,8 +42,8 @@ pub(super) fn keep_by_key(sender: &mut Sender, resolutions: &[Resolution]) -> an
 pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::Result<Option<AccountId>> {
     let card = sent.exception.card.context("an exception has neither an account nor a card")?;
     ensure!(
-        mark_card(sender, card, sent)?,
-        "nothing was done, since its card's shard has no memory left for the choice; raise `account_memory`"
+        tell_every_shard(sender, &[sent])? && mark_card(sender, card, sent)?,
+        "nothing was done, since a shard has no memory left for the choice; raise `account_memory`"
     );
     dismiss_under_keys(sender, card, sent)?;
     Ok(accounts_of(sender, &[card])?[0])
@@ -71,6 +72,30 @@ fn mark_card(sender: &mut Sender, card: CardId, sent: &Sent) -> anyhow::Result<b
     Ok(!needs_a_mark(sent) || keep_dismissals(sender, &[(card.key(), ExceptionKey(0), sent.clone())])?)
 }
 
+/// Has every account take these events of unknown cards for conflicts. Neither a bare link nor one under a newer key would tell the right one.
+/// Returns whether all shards had room.
+fn tell_every_shard(sender: &mut Sender, dismissed: &[&Sent]) -> anyhow::Result<bool> {
+    let events =
+        Vec::from_iter(dismissed.iter().filter(|it| needs_a_mark(it) && it.exception.note.is_empty()));
+    let mut told = BTreeMap::new();
+    // A split may come between the search and the command.
+    while !events.is_empty()
+        && let shards = account_of_each_shard(sender)?
+        && shards != told
+    {
+        let all = Vec::from_iter(
+            shards
+                .values()
+                .flat_map(|&it| events.iter().map(move |&&sent| (it, ExceptionKey(0), sent.clone()))),
+        );
+        if !send_dismissals(sender, ResolvingMode::KeepForAll, &all)? {
+            return Ok(false);
+        }
+        told = shards;
+    }
+    Ok(true)
+}
+
 /// Whether the card's account might apply the event. A conflict may have been with another account's.
 fn needs_a_mark(sent: &Sent) -> bool {
     !is_lasting(sent.exception.reason) || sent.exception.reason == Outcome::ID_CONFLICT
@@ -87,16 +112,13 @@ fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
             .map_err(|it| anyhow!("a card's dismissals cannot be read, as the ledger answers `{it}`"))?;
         kept.extend(found.into_iter().map(|(currency, it)| (card, it.card, it.purchase, it.event, currency)));
     }
-    for (card, sent) in cards {
-        if !kept.contains(&(
-            card,
-            sent.exception.card_digest(),
-            sent.purchase,
-            sent.exception.event,
-            sent.currency(),
-        )) {
-            mark_card(sender, card, sent)?;
-        }
+    let is_lost = |&(card, it): &(CardId, &Sent)| {
+        !kept.contains(&(card, it.exception.card_digest(), it.purchase, it.exception.event, it.currency()))
+    };
+    let lost = Vec::from_iter(cards.into_iter().filter(is_lost));
+    tell_every_shard(sender, &Vec::from_iter(lost.iter().map(|it| it.1)))?;
+    for (card, sent) in lost {
+        mark_card(sender, card, sent)?;
     }
     Ok(())
 }
@@ -148,12 +170,20 @@ pub(crate) fn keep_dismissals(
     sender: &mut Sender,
     dismissals: &[(AccountId, ExceptionKey, Sent)],
 ) -> anyhow::Result<bool> {
+    send_dismissals(sender, ResolvingMode::Keep, dismissals)
+}
+
+fn send_dismissals(
+    sender: &mut Sender,
+    mode: ResolvingMode,
+    dismissals: &[(AccountId, ExceptionKey, Sent)],
+) -> anyhow::Result<bool> {
     let answers = sender.settle(
         dismissals,
         |_| 0,
         |client, id, &(account, key, ref sent)| {
             let resolution = Resolution { key, choice: Choice::Dismiss };
-            let command = Resolving::new(ResolvingMode::Keep, resolution, sent.purchase, &sent.exception);
+            let command = Resolving::new(mode, resolution, sent.purchase, &sent.exception);
             client.with_annotations(&sent.reference()).send(command.request(account, id, &mut Vec::new()))
         },
     )?;

@@ -219,8 +219,7 @@ impl<'a> Resolver<'a> {
                         && match *reason {
                             Outcome::TOO_OLD => is_whole,
                             Outcome::ID_CONFLICT => {
-                                let may_have_messages =
-                                    record.standing(event.step) != 0 || (is_whole && !event.has_a_name());
+                                let may_have_messages = is_whole || record.standing(event.step) != 0;
                                 may_have_messages && record.admit(event, false) == Admission::New
                             }
                             _ => true,

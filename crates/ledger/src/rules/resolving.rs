@@ -9,11 +9,12 @@
 //!
 //! Whoever dismisses an event on an unknown card says nothing of the same event on another card, which may be the original of that copy.
 //! An event does not tell its account by which card it came. So the account neither applies it nor calls it resolved: it is a conflict.
+//! Nobody may be able to say which account has that card, so every shard keeps such a dismissal for all of its accounts.
 
 use cards::{Admission, Record};
 use types::{
-    Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact, Facts, Kind,
-    Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
+    AccountId, Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact,
+    Facts, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
 };
 
 use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
@@ -40,17 +41,19 @@ impl State {
         (note, card): (u64, u64),
         currency: Option<Currency>,
     ) -> Option<Choice> {
-        let mut all = self.resolutions_of(command, (purchase, event), currency);
+        let mut all = self.resolutions_of(command.request.account, command, (purchase, event), currency);
         all.find(|it| (it.note, it.card) == (note, card)).map(|it| it.choice)
     }
 
     pub(super) fn is_dismissed_on_a_card(&self, valid: &Valid, event: Event) -> bool {
-        let mut all = self.resolutions_of(&valid.command, (valid.command.request.id, event), valid.currency);
-        all.any(|it| it.note == 0 && it.card != 0)
+        let Request { account, id, .. } = valid.command.request;
+        let of = |holder| self.resolutions_of(holder, &valid.command, (id, event), valid.currency);
+        of(account).chain(of(Resolved::ALL)).any(|it| it.note == 0 && it.card != 0)
     }
 
     fn resolutions_of(
         &self,
+        holder: AccountId,
         command: &Command,
         (purchase, event): (RequestId, Event),
         currency: Option<Currency>,
@@ -60,7 +63,7 @@ impl State {
             named.or_else(own).filter(|_| !event.is_full_reversal())
         };
         let is_it = move |it: &&Resolved| it.event == event && meant(it.currency) == meant(currency);
-        self.resolutions.of_purchase(command.request.account, purchase).filter(is_it)
+        self.resolutions.of_purchase(holder, purchase).filter(is_it)
     }
 
     /// Whether the command records an exception that has been resolved. An edge records that of an unknown card
@@ -118,6 +121,9 @@ impl State {
         if mode == ResolvingMode::List {
             let found = self.resolutions.of_account(valid.command.request.account).nth(key.0 as usize);
             return Ok(found.map_or(Ending::Stands(Outcome::OK, None), |&it| Ending::Listed(it)));
+        } else if mode == ResolvingMode::KeepForAll {
+            let (account, currency) = (Resolved::ALL, valid.currency);
+            return self.keep_for_all(Resolved { account, purchase, event, currency, note, card, choice });
         }
         let stands = |standing| {
             Ending::Stands(
@@ -173,6 +179,17 @@ impl State {
             self.resolutions.add(Resolved { account, purchase, event, currency, note, card, choice });
         }
         Ok(ending)
+    }
+
+    fn keep_for_all(&mut self, dismissal: Resolved) -> Result<Ending, Outcome> {
+        if !dismissal.is_for_all() || dismissal.choice != Choice::Dismiss {
+            return Err(Outcome::INVALID);
+        } else if !self.resolutions.has(&dismissal) {
+            self.make_room(RESOLUTION_BYTES, 0);
+            self.has_space_for(RESOLUTION_BYTES).then_some(()).ok_or(Outcome::LEDGER_FULL)?;
+            self.resolutions.add(dismissal);
+        }
+        Ok(Ending::Stands(Outcome::OK, None))
     }
 
     /// What `valid` would be if it were this event of the purchase `id`, as far as is needed to find that one's record.

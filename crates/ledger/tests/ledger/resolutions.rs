@@ -272,3 +272,36 @@ fn choices_last_through_an_undo_a_checkpoint_a_split_during_that_and_a_restore()
         assert_eq!([1, 2, 3].map(|purchase| is_resolved(whole, account, purchase)), [true, false, true]);
     }
 }
+
+#[test]
+fn the_dismissal_of_an_unknown_card_is_a_conflict_on_every_account_after_a_split_and_a_restore() {
+    const ACCOUNTS: u64 = 40;
+    let for_all = |purchase, card| {
+        let exception = Exception { card, ..Exception::new(row(7), Outcome::UNKNOWN_CARD) };
+        let resolution = Resolution { key: ExceptionKey(0), choice: Choice::Dismiss };
+        let command = Resolving::new(ResolvingMode::KeepForAll, resolution, id(purchase), &exception);
+        Ask::from(command.request(AccountId(1), id(98), &mut Vec::new())).annotated(EUROS, false)
+    };
+    let card = Some(types::CardId(1 << 80));
+    let mut halves = [false, true].map(|is_child| {
+        let mut shard = shard(Settings::default(), ACCOUNTS);
+        let outcomes =
+            [(1, card), (1, card), (2, None)].map(|(it, card)| shard.ask(&for_all(it, card)).outcome);
+        assert_eq!((outcomes, shard.take_changes().len()), ([Outcome::OK, Outcome::OK, Outcome::INVALID], 0));
+        shard.split(ShardId(9), is_child);
+        shard.apply_frames(&[]);
+        let outcomes =
+            Vec::from_iter((1..=ACCOUNTS).map(|it| shard.ask(&event_of(it, id(1), row(7), EUROS)).outcome));
+        assert!(outcomes.contains(&Outcome::ID_CONFLICT) && !outcomes.contains(&Outcome::OK), "{outcomes:?}");
+        shard
+    });
+    let bytes: u64 = halves.iter().map(|half| half.ledger.stats().account_bytes).sum();
+    let whole = &mut reshard(0, Settings::default(), &mut halves, |_| true).unwrap();
+    assert_eq!(whole.ledger.stats().account_bytes, bytes - RESOLUTION_BYTES);
+    for account in 1..=ACCOUNTS {
+        let outcomes = [1, 2].map(|it| whole.ask(&event_of(account, id(it), row(7), EUROS)).outcome);
+        assert_eq!(outcomes, [Outcome::ID_CONFLICT, Outcome::OK]);
+    }
+    let conflict = Exception::new(row(7), Outcome::ID_CONFLICT);
+    assert_eq!(whole.ask(&choose_for(2, id(1), &conflict, Choice::Purchase(id(1), Step::P01))).balance, 86);
+}
