@@ -347,6 +347,8 @@ pub enum Bug {
     PullHardTowardWalls,
     /// A shard that is behind its wall clocks is pulled hard toward them whenever it hears no other shard.
     HurryWhenOtherShardsAreSilent,
+    /// Shards that are a second ahead of their wall clocks are pulled hard toward them.
+    HurryBackToWalls,
     /// A slot clock is steered by its own shard's clocks alone.
     IgnoreOtherShardsClocks,
     /// A shard steps its clocks back when half of the clocks that it hears are behind.

@@ -22,6 +22,9 @@ const GENTLE_PULL_PPM: i128 = 100;
 /// Shards that are further behind make up for it at this rate. That happens with no fault at all, when a lone replica has
 /// set its clock by an arbiter that tells only whole seconds, so it must not part them either.
 const CATCH_UP_PPM: i128 = 1_000;
+/// Shards that are ahead by up to this much, as after a leap second, lose it at that rate too. Only what lies beyond is pulled hard,
+/// or clocks that run fast would have to be set back again and again.
+const PATIENT_LEAD: Duration = Duration::from_millis(2_500);
 /// A slot clock that is further than this behind the wall clocks is wrong. It is set to them instead of being pulled.
 const WRONG_BEHIND: Duration = Duration::from_secs(1);
 /// The same for one that is ahead. This is more, because a clock that is set back closes no slot until it has
@@ -101,7 +104,10 @@ impl SlotClock {
         // add up along a branch of the tree.
         let is_follower = pacers.include_other_shards && !pacers.include_own_shard;
         let is_drawn_by_walls = !is_follower || Duration::from_nanos(gap.unsigned_abs()) > WALLS_DIFFER_BY;
-        let to_walls = if is_drawn_by_walls { pull(gap, period, is_shared) } else { 0 };
+        // No other pacer holds back a sole one that runs fast.
+        let is_patient =
+            is_shared && (gap > 0 || (pacers.all.len() > 1 && !Bug::HurryBackToWalls.is_planted()));
+        let to_walls = if is_drawn_by_walls { pull(gap, period, is_patient) } else { 0 };
         let to_pacers = if is_follower { follow(pacers.all, median, period) } else { 0 };
         self.set(now, shifted(median, to_walls + to_pacers));
     }
@@ -142,17 +148,18 @@ pub fn time_to_part(skew_bound: Duration) -> Duration {
 }
 
 /// How many nanoseconds a clock that is `gap` behind the wall clocks moves toward them in one `period`. A time that
-/// `is_shared` with other shards is not hurried even while they are silent, since they go on at the slow rate.
-fn pull(gap: i64, period: Duration, is_shared: bool) -> i64 {
-    let pull = i128::from(gap) * period.min(PULL_TIME).as_nanos() as i128 / PULL_TIME.as_nanos() as i128;
+/// is shared with other shards `is_patient` even while they are silent, since they go on at the slow rate.
+fn pull(gap: i64, period: Duration, is_patient: bool) -> i64 {
+    let hard = |gap: i128| gap * period.min(PULL_TIME).as_nanos() as i128 / PULL_TIME.as_nanos() as i128;
+    let (pull, excess) = (hard(gap.into()), (-i128::from(gap) - PATIENT_LEAD.as_nanos() as i128).max(0));
     let most_ppm = if Duration::from_nanos(gap.unsigned_abs()) <= WALLS_DIFFER_BY {
         Some(GENTLE_PULL_PPM)
     } else {
-        (gap > 0 && is_shared).then_some(CATCH_UP_PPM)
+        is_patient.then_some(CATCH_UP_PPM)
     };
     let most = most_ppm
         .filter(|_| !Bug::PullHardTowardWalls.is_planted())
-        .map(|ppm| period.as_nanos() as i128 * ppm / 1_000_000);
+        .map(|ppm| period.as_nanos() as i128 * ppm / 1_000_000 + hard(excess));
     most.map_or(pull, |most| pull.clamp(-most, most)) as i64
 }
 
