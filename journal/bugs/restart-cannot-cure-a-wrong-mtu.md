@@ -10,9 +10,13 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** `restart` gives the standbys 20 s, and then leaves it to the check that every drain gets. That refuses a replica only if its peer would have too few copies, and says so.
 
-**What is left.** The first script demanded that `restart` take the first replica too. That would break CHG-3, as the other replica still sends long datagrams to the witness, and payments would stop. The runbook has that one restarted by its supervisor, and the script follows it.
-We thought of having a replica adopt the length of its standby's padding, but a size that two ends copy from each other might never grow again. The `restart` of release 0.3 still waits for a standby, so going back beside such a path takes the supervisor too.
+That was not enough. The replicas still sent the restarted spare long datagrams, so the first replica's restart was refused, as payments would have stopped. We had the runbook restart it through its supervisor, and changed the script to match.
+An independent test of that fix found the script weaker, and showed that under load the second replica then stayed draining for good.
 
-**Tests.** `found/restart_cannot_cure_a_wrong_mtu.py`.
+So a replica whose trial has failed now takes the length of the standby's own padding. Only the replica does, as a length that two ends copy from each other could never grow again. Our first version forgot the failure when the spare restarted, and so came too late for the test under load.
+
+**What is left.** The `restart` of release 0.3 waits for a standby, so going back beside such a path takes the supervisor. So does a replica whose own path is the bad one, as in 0.3. The simulator gives all processes one MTU, so it never takes a shorter length.
+
+**Tests.** `found/restart_cannot_cure_a_wrong_mtu.py` has its first demands again, but for going back with the old command. `found/mtu_cure_leaves_a_loaded_replica_draining.py` has the load.
 
 **Cost.** Beside a shard without a standby, each node's restart waits for up to 40 s.

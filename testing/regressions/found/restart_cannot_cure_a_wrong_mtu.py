@@ -2,7 +2,7 @@
 Release 0.3 does the restart. A regression of 691e1c68.
 
 Steps: the link to the spare's machine loses datagrams of over 1,300 bytes. Both replicas serve. The operator sets `mtu = 1280` on every host, and follows the runbook.
-Expected: the spare restarts. The first replica's restart is refused, as payments would stop meanwhile, so it gets SIGTERM. The second restarts, and `wait` passes.
+Expected: the spare takes up the file. So do the nodes, and `wait` passes.
 Came: "no spare stands by for shard 0", and "no node was restarted". The replicas go on trying the path with their old `mtu`, so this never ends.
 Cause: `standbys` (crates/protocol/src/node/report.rs:253) now leaves out a failed path, and `restart` waits for it in `expect_whole_among` (crates/clockwork/src/commands/change/wait.rs:199).
 Control: no datagram is lost. It needs nft, in a network namespace of its own.
@@ -21,10 +21,5 @@ if not CONTROL:
 time.sleep(6)
 Path(w.file).write_text("mtu = 1280\n" + Path(w.file).read_text())
 w.hand_out()
-codes = [w.run("restart", *it, "--seconds", 15).returncode for it in (["spare0"], ["r0s0"])]
-if codes[1]:
-    w.proc("r0s0").terminate()
-    w.proc("r0s0").wait(60)
-    w.start("r0s0")
-codes += [w.run(*it, "--seconds", 40).returncode for it in (["restart", "r1s0"], ["wait"])]
-verdict(codes != [0, int(not CONTROL), 0, 0] or not w.pay(1, 1), f"the three restarts and `wait` exit {codes}")
+codes = [w.run(*it, "--seconds", 30).returncode for it in (["restart", "spare0"], ["restart"], ["wait"])]
+verdict(any(codes) or not w.pay(1, 1), f"`restart spare0`, `restart` and `wait` exit {codes}")

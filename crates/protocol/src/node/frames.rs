@@ -61,6 +61,13 @@ impl Node {
             if !is_known {
                 self.paths.forget_trials(from);
             }
+            if heartbeat.is_padded && from.is_witness() && !self.cx.is_witness() {
+                self.paths.handle_probe(from, || {
+                    let mut datagram = Vec::new();
+                    Header::Frame(header.clone()).encode([piece, &[]], &mut datagram);
+                    datagram.len()
+                });
+            }
             self.follow_path(from, heartbeat);
             let (epoch, own) = (self.epoch(), self.clock_reading(now));
             self.peers.handle_clocks(&self.cx, now, own, epoch, (from, &heartbeat.clocks));
@@ -202,7 +209,7 @@ impl Node {
     }
 
     fn datagram_bytes_for(&self, to: ReplicaId) -> usize {
-        self.datagram_bytes.get(&self.cx.node(to)).copied().unwrap_or(MIN_DATAGRAM_BYTES)
+        self.paths.fit(to, self.datagram_bytes.get(&self.cx.node(to)).copied().unwrap_or(MIN_DATAGRAM_BYTES))
     }
 
     fn next_header(&mut self, to: ReplicaId) -> FrameHeader {

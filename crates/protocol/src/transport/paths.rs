@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use types::planted::Bug;
 use types::{Epoch, ReplicaId, ReplicaSet, Slot};
 
+use super::MIN_DATAGRAM_BYTES;
 use super::trial::{MOST_LOSSES, Trial};
 use crate::context::Context;
 use crate::{CallId, TransferRequest};
@@ -22,6 +23,8 @@ struct Path {
     sent: u64,
     /// The number of the first padded datagram, until the receiver has seen one.
     doubted_from: Option<u64>,
+    /// Whether the trial of datagrams has ever failed, in any life of the other end.
+    has_lost_probes: bool,
     trials: Trials,
 }
 
@@ -32,6 +35,8 @@ struct Trials {
     probe: Option<(u64, bool)>,
     calls: Trial,
     call: Option<CallId>,
+    /// The length of the other end's probes, if this end's own have been lost.
+    fitting_bytes: Option<usize>,
 }
 
 #[derive(Default)]
@@ -74,6 +79,7 @@ impl Paths {
             // A receipt that skips both heartbeats says nothing.
             _ => {}
         }
+        path.has_lost_probes |= datagrams.has_failed();
     }
 
     /// Has a probe follow the frame that `node` has just been sent, if it is time for one.
@@ -82,6 +88,20 @@ impl Paths {
         if trials.probe.is_none() && trials.datagrams.begin(cx.awake, &cx.timing) {
             (trials.probe, self.probe_due) = (Some((*sent + 1, false)), Some(node));
         }
+    }
+
+    /// Takes a probe of so many `bytes` from a standby. If this end's own have been lost, the standby may have been given a lower `mtu`.
+    /// Only a replica goes by this, so two ends never copy a length from each other.
+    pub fn handle_probe(&mut self, standby: ReplicaId, bytes: impl FnOnce() -> usize) {
+        let path = self.paths.entry(standby).or_default();
+        if path.has_lost_probes {
+            path.trials.fitting_bytes = Some(bytes().max(MIN_DATAGRAM_BYTES));
+        }
+    }
+
+    /// The length of a datagram to `node`, whose route is said to carry `most`.
+    pub fn fit(&self, node: ReplicaId, most: usize) -> usize {
+        self.paths.get(&node).and_then(|path| path.trials.fitting_bytes).map_or(most, |it| it.min(most))
     }
 
     /// Calls `node`, if it is time to. It asks for an epoch that nobody is in, so the reply costs nothing.
