@@ -1,8 +1,8 @@
 # What do the fixes since release 0.3 cost at the peak?
 
-**Answer.** At `ebf69e7d` the median latency was about 0.2 ms higher, p99 about 0.7 ms, and the nodes used about 2% more cores. At `5a126ec3` all ranges overlap, but one run had a p99 of 53 ms, which was not traced. Every check of answers and balances was clean.
+**Answer.** With all the fixes, the median latency was 8.6 to 13.3 ms against 6.8 to 7.3, and p99 was 17 to 73 ms against 15 to 18. Through an HTTP edge the median was about 2 ms higher. No request was refused. Most of that is [the second commit](../bugs/replays-and-the-feed-go-unchecked.md): before it, the median was about 0.2 ms higher.
 
-**Date.** 2027-01-09. **Status.** Every answer now takes a second commit, so the third set is the one that stands: its median is over 1 ms higher. A shard beside a witness was not timed. Neither were sites, card events and the edge.
+**Date.** 2027-01-09. **Status.** The set of `ad569616` stands. A shard beside a witness was not timed, and neither were sites and card events.
 
 Each set ran on a fresh virtual machine with 32 cores of an AMD EPYC, with release builds of `33a85660` and of the fixes in turn. The rows are in the order of the runs.
 
@@ -41,6 +41,24 @@ The host took much of the cores away from release 0.3, so the quiet runs above a
 | Second commit | 8.65 | missed | missed | missed | 10.04 | 3,008,370 | 2.23 |
 | `33a85660` | 7.60 | 23.20 | 50.33 | 75.25 | 10.99 | 0 | 9.74 |
 | Second commit | 8.29 | 16.71 | 23.33 | 34.39 | 10.49 | 0 | 0.29 |
+
+The last set has every fix on a request's path. Its two slow runs also lost more time to the host, and had slower syncs, for which an answer now waits twice. That was not traced further.
+
+| Commit | p50 in ms | p99 | p99.9 | Longest | Nodes' cores | Refused or unknown | Stolen, in s |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `33a85660` | 6.82 | 15.66 | 21.36 | 35.89 | 11.16 | 0 | 1.05 |
+| `ad569616` | 13.30 | 73.40 | 114.82 | 132.15 | 11.15 | 0 | 12.90 |
+| `33a85660` | 6.95 | 15.47 | 21.36 | 41.31 | 11.41 | 0 | 2.53 |
+| `ad569616` | 8.59 | 17.30 | 28.84 | 41.06 | 10.90 | 0 | 0.52 |
+| `33a85660` | 7.27 | 18.35 | 36.70 | 61.45 | 11.35 | 0 | 0.95 |
+| `ad569616` | 11.80 | 48.76 | 90.70 | 118.00 | 11.62 | 0 | 4.39 |
+
+Each of those runs was followed by `clockwork bench-edge --listener http --rate 50000 --seconds 8`, which refused nothing.
+
+| Commit | p50 in ms | p99 | Longest | Edge's cores |
+| --- | --- | --- | --- | --- |
+| `33a85660` | 3.7, 3.9, 3.6 | 6.1, 7.0, 6.0 | 20.1, 19.8, 13.6 | 2.11, 2.20, 2.09 |
+| `ad569616` | 5.8, 5.7, 6.0 | 9.5, 8.1, 9.5 | 14.5, 20.9, 16.0 | 2.18, 2.19, 2.32 |
 
 An earlier set had 20 million accounts and 20 s, just after the check of results had been added. The host took much of the cores away in one run of each build, and both then refused requests.
 
