@@ -9,8 +9,9 @@ Severity: a wrong check. Status: fixed. Date: 2027-01-09.
 **Cause.** It had been cut off as its shard took up the new version, and had logged entries past the cut. The check took every entry past that cut for one of the new version.
 These were of the old epoch, under the old rules, and were never committed. The product did nothing wrong.
 
-**Fix.** `check_old_releases` objects only once the process has adopted an epoch of the new version. It logs no entry of an epoch before it has adopted that.
+**Fix.** `check_old_releases` reads the process's disk, and passes over the entries that their own epoch's cut has dropped. It still objects to any entry past the cut once the process has adopted an epoch of the new version.
+A first version went by the adopted epoch alone, and so trusted the code that it checks.
 
-**Tests.** With this change alone, the seed passes at 15e03a38. Scripts cannot stage an upgrade, so there is no scenario.
+**Tests.** With this change, the seed passes at 15e03a38. Scripts cannot stage an upgrade, so there is no scenario.
 
 **Cost.** None.

@@ -11,7 +11,8 @@ A sequencer lets a request wait 500 slots for that. The run's gateways had drawn
 
 **Wrong guess.** We first blamed the witness's lossy link, and read the retransmissions in vain. The time went by before the request had its slot, not after.
 
-**Fix.** The check excuses a gateway's own timeout if a joiner of that shard was throttling meanwhile, and a router had the decision within 600 slots. Any refusal or longer wait still fails.
+**Fix.** The check excuses a gateway's own timeout if a joiner of that shard was throttling at every look during that wait, and a router had the decision within 600 slots. Any refusal or longer wait still fails.
+A first version asked only for some throttling within those 600 slots, which an independent check found too lax.
 
 **Tests.** Both seeds pass with this change.
 

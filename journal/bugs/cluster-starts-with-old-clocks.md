@@ -24,6 +24,7 @@ The other shards' logs had shown the right time, but that is no evidence either.
 
 **Tests.** The scenario `rule-5-cluster-starts-with-old-clocks` is expected to fail.
 About one random run in 2,000 met this stall and failed the campaigns, whichever change had shifted the seeds. The simulator's operator now runs `recover accept-time` for a shard whose first entry came while its clocks and most voters' were over 10 s behind, and for no other. A first version left out the voters, and would have hidden a stall that can be fixed.
+A second went on for the rest of the run. The operator now stops once the shard has applied an entry within 10 s of the true time.
 That excuses this wait, and fixes nothing. Such a shard must still recover after the command.
 
 **Cost.** None.

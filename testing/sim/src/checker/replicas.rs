@@ -1,7 +1,6 @@
 //! What the replicas of one shard have applied and stored, whichever of them did it and whenever.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use storage::Checkpoint;
 use types::{Digest, Epoch, MemberId, Point, Slot};
@@ -28,8 +27,8 @@ pub struct Replicas {
     states: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Epoch, Slot>,
     largest_checkpoint: DiskUse,
-    /// How far the shard's first entry, and most voters' clocks at that moment, were behind the true time.
-    pub first_lag: Option<Duration>,
+    /// Whether every entry so far was a leap behind the true time, and most voters' clocks were at the first.
+    pub has_old_time: Option<bool>,
 }
 
 impl Replicas {

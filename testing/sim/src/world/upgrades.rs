@@ -159,11 +159,15 @@ impl World {
     /// No old program has logged an entry under the new rules. What it has past the cut from an earlier epoch is under the old ones.
     pub(super) fn check_old_releases(&self) -> Step {
         for &node in self.upgrade.old.keys().filter(|_| !self.upgrade.cuts.is_empty()) {
+            // A stretch has no entry that a cut has dropped.
+            let has_logged_past = |cut: Slot| {
+                let synced = self.node(node).and_then(|it| self.synced_stretches(it.member()));
+                synced.is_some_and(|(stretch, _)| stretch.end > cut)
+            };
             let is_past = |it: protocol::Status| {
-                self.upgrade
-                    .cuts
-                    .get(&it.shard)
-                    .is_some_and(|&(cut, first)| it.epoch >= first && it.durable.slot > cut)
+                self.upgrade.cuts.get(&it.shard).is_some_and(|&(cut, first)| {
+                    it.durable.slot > cut && (it.epoch >= first || has_logged_past(cut))
+                })
             };
             demand!(
                 !self.status(node).is_some_and(is_past),
