@@ -20,6 +20,7 @@ These limits remain:
 
 - Routers try their paths only once the upgrade is finalized, as an older replica returns no padding. A standby of an older release makes no trials of its own.
 - No plan goes by the trials. Of two spares, the bad one may be named first, and is then evicted. A node that gets SIGTERM does not go by them either.
+  The scenario `standby-that-failed-its-trial-is-named-first` shows that, and is expected to fail. It passes if the other spare has the bad path. With four seeds, no request was refused or waited over 100 ms.
 
 **Tests.** `found/standby_that_hears_no_replica_counts_as_ready.py` and `found/drain_stops_payments_beside_a_wrong_mtu.py`, and the scenarios `standby-behind-a-bad-path` and
 `router-behind-a-bad-idle-path`, which fail with `UntriedPathCounts` planted.
