@@ -69,12 +69,16 @@ impl World {
         let stuck: Vec<_> = self.machines().iter().filter_map(|node| self.status(node)?.stuck).collect();
         for why in stuck {
             let Stuck::Missing { shard, missing } = why else { continue };
-            let are_lost = missing.replicas.iter().all(|replica| {
-                let member = MemberId { shard, replica };
-                self.hosts[self.process_of(member)].wear.was_ever_harmed && self.member_mut(member).is_some()
-            });
-            let is_any_left = !(self.configuration(shard).member_set() - missing.replicas).is_empty();
-            if are_lost && is_any_left && !self.without_good_disk.contains(&shard) {
+            let (members, member) =
+                (self.configuration(shard).member_set(), |replica| MemberId { shard, replica });
+            let are_lost = missing
+                .replicas
+                .iter()
+                .all(|it| self.hosts[self.process_of(member(it))].wear.was_ever_harmed);
+            // The command would name a member that has just stopped, and give that one up too.
+            let all_run = (members | missing.replicas).iter().all(|it| self.member_mut(member(it)).is_some());
+            let is_any_left = !(members - missing.replicas).is_empty();
+            if are_lost && all_run && is_any_left && !self.without_good_disk.contains(&shard) {
                 self.accept_loss(shard);
             }
         }
