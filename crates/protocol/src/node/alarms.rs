@@ -70,9 +70,13 @@ impl Node {
 
     /// Replicas take their checkpoints at the same slots, so they can compare their whole states now and then.
     pub(super) fn compare_checkpoint_with(&mut self, node: ReplicaId) {
-        let theirs = self.peers.report(node, self.epoch());
-        let pair = theirs.and_then(|report| report.checkpoint).zip(self.report.checkpoint);
-        match pair.filter(|(theirs, own)| theirs.slot == own.slot) {
+        let (own, next) =
+            (self.report.checkpoint, self.shard_state.replica().and_then(|it| it.checkpoints.status().next));
+        let latest = self.peers.report(node, self.epoch()).and_then(|report| report.checkpoint);
+        let theirs = latest.into_iter().chain(self.awaited_checkpoints.remove(&node));
+        // A faster replica may publish another before this one has finished its own.
+        self.awaited_checkpoints.extend(theirs.clone().find(|it| Some(it.slot) == next).map(|it| (node, it)));
+        match own.and_then(|own| Some((theirs.into_iter().find(|it| it.slot == own.slot)?, own))) {
             Some((theirs, own)) if theirs == own => self.cx.counters.checkpoints_compared += 1,
             Some((_, own)) => self.diverge(Disagreement::Checkpoint(own.slot)),
             None => {}

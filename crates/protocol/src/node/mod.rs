@@ -143,6 +143,8 @@ pub struct Node {
     takes_requests: bool,
     /// Whether the shard's replicas disagree. Only a restart clears it.
     has_diverged: bool,
+    /// Each peer's checkpoint of the slot whose own this replica is still writing.
+    awaited_checkpoints: BTreeMap<ReplicaId, Point>,
     /// Whether it sends its shard nothing more, as only its own replay differs.
     is_mute: bool,
     /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
@@ -219,6 +221,7 @@ impl Node {
             report: Report::default(),
             takes_requests: false,
             has_diverged: false,
+            awaited_checkpoints: BTreeMap::new(),
             is_mute: false,
             whole_at: cx.awake,
             is_early: false,
