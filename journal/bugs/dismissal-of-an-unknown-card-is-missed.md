@@ -25,6 +25,9 @@ Nor did anybody if the key changed, an edge or a program linked the card, and on
 Now every shard keeps such a dismissal for all its accounts, before `resolve` writes anything else. The event is then an `id_conflict` wherever it comes. A split gives it to both halves, and a restore to each new shard.
 We had rejected this twice: first because a corrected row would have been `resolved`, which no longer holds, and then because it becomes a second exception. That is still so, and we now prefer it to a wrong posting.
 
+That fix caused a double posting, which an independent test found within the hour. The corrected row was `id_conflict`, `clear` then posted a second version of it, and `resolve` took the person to know of that (`found/dismissed_wrong_card_lets_a_row_be_posted_twice.py`).
+It also missed a row whose file had gained a line (`found/dismissed_row_in_a_longer_file_is_posted.py`). A row that was dismissed on a card now casts doubt on all its versions, on every account, so only a person posts any of them.
+
 **What remains.** An HTTP edge has only the card's new ID, and `resolve` only the old one. Unless a link or a command has had the number since the dismissal, or a command before it, a repeat there is listed again, where it should be `resolved`. No money moves unless a person posts it.
 `found/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it, and is expected to fail.
 

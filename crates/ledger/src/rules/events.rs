@@ -71,7 +71,7 @@ impl State {
     }
 
     /// Whether a row that is no repeat may be another version of one that has been posted or resolved. One that was dismissed may come
-    /// again with its amount or its currency corrected.
+    /// again with its amount or its currency corrected, unless it was dismissed on a card: its original may then be waiting for a person.
     pub(super) fn doubts(&self, valid: &Valid, record: &Record, sent: &Fact) -> bool {
         let Request { account, id, .. } = valid.command.request;
         let has_no_step = |it: &Fact| it.is_named_row() || it.event.step == Step::UNNUMBERED;
@@ -79,7 +79,7 @@ impl State {
             let is_alike = (has_no_step(sent) || has_no_step(&Fact::of(it.event)))
                 && cards::may_be_one_payment(&sent.event, &it.event);
             let counts = match it.choice {
-                Choice::Dismiss => is_alike && it.event.amount == sent.event.amount,
+                Choice::Dismiss if it.card == 0 => is_alike && it.event.amount == sent.event.amount,
                 _ => is_alike || (it.event.step == sent.event.step && !has_no_step(sent)),
             };
             // A purchase has one direction, so a refund that came under a sale's ID is no version of the row of any of its steps,
@@ -90,8 +90,9 @@ impl State {
                 !has_no_step(sent) && !has_its_reference && record.is_refund() == Some(!it.event.is_refund);
             counts && !is_anothers && it.event.class == EventClass::Row && it.event != sent.event
         };
-        sent.event.class == EventClass::Row
-            && (record.doubts(sent) || self.resolutions.of_purchase(account, id).any(may_be))
+        let of = |holder| self.resolutions.of_purchase(holder, id);
+        let mut resolved = of(account).chain(of(Resolved::ALL).filter(|it| it.is_for_all()));
+        sent.event.class == EventClass::Row && (record.doubts(sent) || resolved.any(may_be))
     }
 
     /// The decline of a request that is not to reach the funds. The error is the refusal of any event.
