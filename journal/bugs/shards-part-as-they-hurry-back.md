@@ -27,5 +27,6 @@ and that the shards went on parting once both served.
 
 **Cost.** After a leap second, the ledger time of several shards is ahead for 15 minutes or more, where it was for 8 s. Holds expire that much early by the wall clocks, and a cold start in that time waits up to a second.
 If most pacers run 8% fast, it stays 2.8 s ahead, where it stayed 0.3 s. A lead of over 2 s raises `ClockworkLedgerTimeOff`.
+The fix also caused a stall, as [steps back now add up](steps-back-add-up.md).
 
 **What is left.** A step back of 2.5 to 3 s still parts the shards for several seconds, and so does a smaller one while a sole pacer keeps the time. The scenario `rule-14-long-step-back-parts-the-shards` is expected to fail.
