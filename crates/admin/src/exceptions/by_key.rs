@@ -43,7 +43,7 @@ pub(super) fn dismiss_unknown_card(sender: &mut Sender, sent: &Sent) -> anyhow::
     let card = sent.exception.card.context("an exception has neither an account nor a card")?;
     ensure!(
         tell_every_shard(sender, &[sent])? && mark_card(sender, card, sent)?,
-        "nothing was done, since a shard has no memory left for the choice; raise `account_memory`"
+        "it is still open, since a shard has no memory left for the choice, and the others may now list its event as `id_conflict`; raise `account_memory`, and run this again"
     );
     dismiss_under_keys(sender, card, sent)?;
     Ok(accounts_of(sender, &[card])?[0])
@@ -101,8 +101,8 @@ fn needs_a_mark(sent: &Sent) -> bool {
     !is_lasting(sent.exception.reason) || sent.exception.reason == Outcome::ID_CONFLICT
 }
 
-/// Has each card's shard keep those of these dismissals that it lacks, since release 0.3 made them or a loss has taken them.
-fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
+/// Has the shards keep those of these dismissals that they lack, since release 0.3 made them or a loss has taken them. Returns whether all had room.
+fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<bool> {
     let cases = cases.iter().filter(|it| needs_a_mark(&it.sent));
     let cards = Vec::from_iter(cases.filter_map(|it| Some((it.sent.exception.card?, &it.sent))));
     let mut kept = HashSet::new();
@@ -112,15 +112,14 @@ fn mend_marks(sender: &mut Sender, cases: &[Case]) -> anyhow::Result<()> {
             .map_err(|it| anyhow!("a card's dismissals cannot be read, as the ledger answers `{it}`"))?;
         kept.extend(found.into_iter().map(|(currency, it)| (card, it.card, it.purchase, it.event, currency)));
     }
-    let is_lost = |&(card, it): &(CardId, &Sent)| {
-        !kept.contains(&(card, it.exception.card_digest(), it.purchase, it.exception.event, it.currency()))
-    };
-    let lost = Vec::from_iter(cards.into_iter().filter(is_lost));
-    tell_every_shard(sender, &Vec::from_iter(lost.iter().map(|it| it.1)))?;
-    for (card, sent) in lost {
-        mark_card(sender, card, sent)?;
+    let mut had_room = tell_every_shard(sender, &Vec::from_iter(cards.iter().map(|it| it.1)))?;
+    for (card, it) in cards {
+        if !kept.contains(&(card, it.exception.card_digest(), it.purchase, it.exception.event, it.currency()))
+        {
+            had_room &= mark_card(sender, card, it)?;
+        }
     }
-    Ok(())
+    Ok(had_room)
 }
 
 /// Those of the cards that have dismissals.
@@ -230,16 +229,15 @@ fn bind(
     if !is_finalized(sender)? {
         return Ok(due);
     }
-    mend_marks(sender, &without_accounts)?;
+    let mut waiting = if mend_marks(sender, &without_accounts)? { Vec::new() } else { without_accounts };
     if due.is_empty() {
-        return Ok(due);
+        return Ok(waiting);
     }
     // The archive may show a posting that a loss has taken.
     catch_up(sender, archive)?;
     let (due, _) = closed_among(Cases::gather(archive)?, sender)?;
     let choices =
         Vec::from_iter(due.iter().map(|case| (case.clone(), case.resolution.unwrap_or(case.own_choice()))));
-    let mut waiting = Vec::new();
     for (case, ending) in due.into_iter().zip(send_choices(sender, archive, ResolvingMode::Keep, &choices)?) {
         match ending {
             Ok(_) => {}
