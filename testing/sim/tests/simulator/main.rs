@@ -54,6 +54,11 @@ fn every_shard_decides_beside_cut_links_hung_files_and_slow_voters() {
 }
 
 #[test]
+fn a_joiner_appends_no_entry_that_a_replay_for_the_feed_has_appended() {
+    demand_passes(Run::new(78_000_185, Some(Profile::LostFeed)));
+}
+
+#[test]
 fn a_cold_start_loses_nothing_to_a_disk_from_earlier_in_its_epoch() {
     demand_scenario_passes(Profile::OldDisk, 0..20);
 }

@@ -187,7 +187,9 @@ impl CatchUp {
 
     fn append_fetched(&mut self, cx: &mut Context, log: &mut ShardLog, configuration: &Configuration) {
         let counts = |entry: &Entry| still_counts(configuration, Mark::of(entry));
-        if !self.fetched.entries.iter().all(counts) {
+        // While they waited for room, a replay for the feed may have put the same entries into the log.
+        let is_overtaken = self.fetched.entries.front().is_some_and(|it| it.point.slot <= log.end().slot);
+        if is_overtaken || !self.fetched.entries.iter().all(counts) {
             self.fetched = Fetched::default();
         }
         while let Some(entry) = self.fetched.entries.pop_front_if(|entry| log.admits(entry.body.len())) {
