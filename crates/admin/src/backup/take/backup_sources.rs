@@ -106,7 +106,8 @@ impl BackupSources {
     }
 
     /// One replica may have published a checkpoint that a slower one has yet to compare (Rule 4). The oldest is no such one.
-    pub fn turn_to_oldest_checkpoint(&mut self) {
+    /// Says whether that is another replica than the first.
+    pub fn turn_to_oldest_checkpoint(&mut self) -> bool {
         let (call, patience) =
             (PeerCall::BackupRead(self.shard, BackupReadRequest::Checkpoint), self.patience());
         let slots = self.replicas.iter_mut().enumerate().filter_map(|(place, (_, link))| {
@@ -120,6 +121,7 @@ impl BackupSources {
         });
         let oldest = slots.min().map_or(0, |(_, place)| place);
         self.replicas.rotate_left(oldest);
+        oldest > 0
     }
 
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
