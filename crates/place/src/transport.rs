@@ -58,6 +58,11 @@ impl Transport {
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let (mibs, for_each) =
             (request.body().content_length() as f64 / MIB, *self.time_for_a_mib.lock().unwrap());
+        let bytes = request.body().content_length() as u64;
+        if bytes > SMALL_STEP {
+            // It may repeat an upload whose call had got as far as a reply.
+            begin_step(bytes);
+        }
         let began = Instant::now();
         let sent = within(SILENCE + for_each.mul_f64(mibs), self.http.execute(request)).await;
         let taken_for_each = began.elapsed().div_f64(mibs.max(1.0));
