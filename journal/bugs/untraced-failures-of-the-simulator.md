@@ -1,6 +1,6 @@
 # Two failures of the simulator that were long untraced
 
-Severity: stall. Status: open, as [a cluster that starts with old clocks](cluster-starts-with-old-clocks.md). Date: 2027-01-09.
+Severity: stall. Status: open. Date: 2027-01-09.
 
 **Who found it.** The simulator, with seeds 9100226 and 54170049 at 15e03a38.
 

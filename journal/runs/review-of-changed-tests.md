@@ -44,3 +44,16 @@ We did not read that span's changes to the tests of the ledger, the storage, the
 [Three](remaining-stalls-of-0.3.md) of them break a promise, and now have scripts that are expected to fail: [a wrong card key](../bugs/migrated-cluster-takes-a-wrong-card-key.md), [a full witness](../bugs/full-witness-stops-payments-after-one-crash.md) and
 [a cluster without routers](../bugs/gateways-cannot-reach-the-only-replica.md). The refusals after the loss of a site with a billion accounts stay unexplained, and are now a known issue.
 The rest are delays, refusals under more load than a host carries, or refusals that a promise or its conditions state.
+
+## After 9353d33e
+
+Three independent testers read the later changes. They ran the scripts, and only read the simulator's tests.
+
+| Test | Verdict |
+| --- | --- |
+| The five scenarios that lost their stage to the second commit, and its model | As strict or stricter. Each keeps its planted bug. |
+| The operator's `accept-time` for a shard that began with old clocks, the wait for a joiner in calm runs, and the check of old releases' entries | **Weaker** as first written. c3b07ba9 narrowed all three, which nobody else has read. The first two still excuse runs that failed before. |
+| `restart_cannot_cure_a_wrong_mtu.py` | **Weaker** as first changed. It has its demands again, but for going back with the command of 0.3. |
+| The scripts of dismissals and of the migrated card key | As strict or stricter. The model of `clear` never sends the new `KeepForAll`. |
+| The tests of the edge's flood, the voters' receipts, hung archivers and `rejoin-doubles-the-backlog` | As strict or stricter. The model of changes never explores the consent that waits for every member. |
+| The simulated operator who gives up folders | As strict, by another reader. Those runs no longer have a consent that is given while a sound member restarts. |
