@@ -144,3 +144,13 @@ Seed 10088224 was not traced, as the setting that it needs is gone.
 - **One process for each core is the way to run it.** With 24 to 26 threads in one process the simulator kept only 14 cores busy, and
   took 21 minutes. As 24 processes of `--from N --seeds 1000 --threads 1` it took 7. We suspect the kernel's lock on a process's
   memory map, as every simulated ledger maps its own.
+
+## At 8a37d734
+
+| Runs | Failed |
+| --- | --- |
+| 6,000 fresh seeds, from 77000000 | 3: [a wrong check](../bugs/simulated-operator-gives-up-a-restarting-member.md), and twice [a stall that is still open](../bugs/voters-deny-their-own-correction.md) |
+| 500 each of `lasting-faults`, `partial-faults` and `sites`, from 78000000 | 0 |
+| 500 of `lost-feed` | 1: [a panic](../bugs/joiner-appends-an-entry-twice.md) |
+
+The suite of models was stopped after 104 checks, none of which had failed. The fuzzer and the model of purchases were not run.
