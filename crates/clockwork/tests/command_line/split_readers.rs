@@ -305,11 +305,14 @@ fn a_gap_that_hides_a_split_is_a_gap_in_the_child_too_and_the_child_is_archived_
     });
     harness.run("feed --from start").fails_with("no longer reaches back");
     harness.run("archive --to out --until-now").fails_with("--accept-gap");
-    let kept = positions_through(Slot::NEVER, &read(&harness, "--from oldest"));
     for (place, options) in [("out", "--accept-gap"), ("begun-later", "")] {
         harness.run(&format!("archive --to {place} --until-now {options}")).exits(0);
+        // A full feed may drop its oldest file at any append, so what it had before the archiver ran is no measure.
+        let kept = positions_through(Slot::NEVER, &read(&harness, "--from oldest"));
         let archive = archive_at(&harness.path().join(place));
-        assert!(archived(&archive).unwrap().1.ends_with(&kept), "{place}");
+        let has = archived(&archive).unwrap().1;
+        let ends = |it: &[(u64, i64)]| (it.first().copied(), it.last().copied());
+        assert!(has.ends_with(&kept), "{place} has {:?}, and the feed {:?}", ends(&has), ends(&kept));
         assert!(archive.status().unwrap().shards[&ShardId(1)].since.is_some(), "{place}");
     }
 }
