@@ -1,6 +1,6 @@
 # A backup turned to the weaker replica, and never ended
 
-Severity: stall. Status: fixed. Date: 2027-01-09.
+Severity: stall. Status: fixed in part. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the choice of the oldest checkpoint](backup-takes-an-uncompared-checkpoint.md), which caused it.
 
@@ -9,6 +9,8 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 **Cause.** The replica with the oldest checkpoint is often the weakest. A backup left a source only if a single reply took 5 s.
 
 **Fix.** A source that was chosen for its checkpoint is left if it has not gained on its log in 10 s.
+
+**What is left.** [With three replicas it may turn to another slow one.](backup-turns-to-another-slow-replica.md)
 
 **Tests.** `found/backup_turns_from_a_sound_replica_to_the_slow_one.py`. CI skips it, as it demands a rate.
 

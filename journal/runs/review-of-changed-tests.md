@@ -52,7 +52,7 @@ Three independent testers read the later changes. They ran the scripts, and only
 | Test | Verdict |
 | --- | --- |
 | The five scenarios that lost their stage to the second commit, and its model | As strict or stricter. Each keeps its planted bug. |
-| The operator's `accept-time` for a shard that began with old clocks, the wait for a joiner in calm runs, and the check of old releases' entries | **Weaker** as first written. c3b07ba9 narrowed all three, which nobody else has read. The first two still excuse runs that failed before. |
+| The operator's `accept-time` for a shard that began with old clocks, the wait for a joiner in calm runs, and the check of old releases' entries | **Weaker** as first written. c3b07ba9 narrowed all three. A fourth reader found them still weaker than before: one look at a throttling joiner can excuse a miss, and an earlier epoch's unreadable folder is skipped. |
 | `restart_cannot_cure_a_wrong_mtu.py` | **Weaker** as first changed. It has its demands again, but for going back with the command of 0.3. |
 | The scripts of dismissals and of the migrated card key | As strict or stricter. The model of `clear` never sends the new `KeepForAll`. |
 | The tests of the edge's flood, the voters' receipts, hung archivers and `rejoin-doubles-the-backlog` | As strict or stricter. The model of changes never explores the consent that waits for every member. |

@@ -1,0 +1,13 @@
+# A witness that restarts is sent long datagrams again
+
+Severity: stall. Status: open. Date: 2027-01-09.
+
+**Who found it.** An independent test of [the cure for a wrong MTU](restart-cannot-cure-a-wrong-mtu.md).
+
+**How it showed.** Only the spare had the lower `mtu`, and `wait` passed. A replica was killed, and the spare then restarted as its witness. After about one such restart in four, no payment was approved until the replica was back.
+
+**Cause.** By reading, a replica forgets the shorter length when the spare restarts, and the spare can be named again before it has sent a probe.
+
+**Fix.** None was built. The runbook gives every node the lower `mtu`, which avoids it.
+
+**Tests.** `found/restarted_witness_is_sent_long_datagrams_again.py` is expected to fail. CI skips it, as it is a race.
