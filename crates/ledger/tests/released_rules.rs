@@ -11,6 +11,7 @@ const RELEASE_0_3: [&str; 2] = [
     include_str!("../../../testing/released-rules/release-0.3-rules-7.txt"),
     include_str!("../../../testing/released-rules/release-0.3-rules-8.txt"),
 ];
+const RELEASE_0_4: &str = include_str!("../../../testing/released-rules/release-0.4-rules-9.txt");
 
 fn expect_results(rules: RulesVersion, results: &str) {
     let mut ledgers = replay::Ledgers::new(rules);
@@ -29,6 +30,11 @@ fn rules_7_decide_as_in_release_0_3() {
 #[test]
 fn rules_8_decide_as_in_release_0_3() {
     expect_results(RulesVersion::SPLITS, RELEASE_0_3[1]);
+}
+
+#[test]
+fn rules_9_decide_as_in_release_0_4() {
+    expect_results(RulesVersion::CHECKED, RELEASE_0_4);
 }
 
 #[test]

@@ -80,8 +80,10 @@ impl RulesVersion {
     pub const SPLITS: Self = Self(8);
     /// The first after those of release 0.3, whose wrong decisions it mends.
     pub const CHECKED: Self = Self(9);
+    /// The first after those of release 0.4.
+    pub const RELEASE_0_5: Self = Self(10);
     /// The newest that this program knows, and that of a new cluster.
-    pub const CURRENT: Self = Self::CHECKED;
+    pub const CURRENT: Self = Self::RELEASE_0_5;
 
     /// Whether this program can decide an entry by these rules.
     pub fn is_known(self) -> bool {

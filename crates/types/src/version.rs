@@ -16,22 +16,25 @@ pub struct Version(pub u16);
 
 impl Version {
     /// This release's own, with which a new cluster begins.
-    pub const CURRENT: Self = Self::CHECKED;
+    pub const CURRENT: Self = Self::RELEASE_0_5;
     /// The previous release's.
-    pub const PREVIOUS: Self = Self::SPLITS;
+    pub const PREVIOUS: Self = Self::CHECKED;
     /// The oldest that this release speaks. A cluster of the previous release may never have been finalized.
     pub const OLDEST: Self = Self(14);
     /// The first under which a shard can be split.
     pub const SPLITS: Self = Self(15);
     /// The first whose entries are decided by [`RulesVersion::CHECKED`].
     pub const CHECKED: Self = Self(16);
+    /// The first whose entries are decided by [`RulesVersion::RELEASE_0_5`].
+    pub const RELEASE_0_5: Self = Self(17);
 
     /// The rules that decide a shard's entries under this version.
     pub fn rules(self) -> RulesVersion {
         match self {
             _ if self < Self::SPLITS => RulesVersion::FIRST,
             _ if self < Self::CHECKED => RulesVersion::SPLITS,
-            _ => RulesVersion::CHECKED,
+            _ if self < Self::RELEASE_0_5 => RulesVersion::CHECKED,
+            _ => RulesVersion::RELEASE_0_5,
         }
     }
 }
