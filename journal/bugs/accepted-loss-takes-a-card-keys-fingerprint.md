@@ -12,7 +12,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Rejected.** A copy on every shard would be safer, but a client cannot choose a row's shard, and each comparison would then need all shards.
 
-**Test.** `testing/regressions/found/accepted_loss_lets_an_old_key_file_pass_a_block.py`.
+**Test.** `testing/regressions/cards/accepted_loss_lets_an_old_key_file_pass_a_block.py`.
 
 **Cost.** An edge compares its key once a second. `accept-loss` may wait up to 20 s more if another shard is still down.
 

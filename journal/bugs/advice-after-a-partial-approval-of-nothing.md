@@ -12,8 +12,8 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 since a repeat gets the first answer anyway.
 
 It needs rules 9. An edge that gets `invalid` sends the request again without it, and takes an approval of nothing back with the advice of a decline. The network's own advice then conflicts with that, and becomes an exception.
-At first that advice kept the annotation if the request was repeated after finalizing, so the repeat got `68`. An independent reading found that, and `found/repeat_of_a_declined_part_gets_68_after_finalizing.py` checks it.
+At first that advice kept the annotation if the request was repeated after finalizing, so the repeat got `68`. An independent reading found that, and `upgrading/repeat_of_a_declined_part_gets_68_after_finalizing.py` checks it.
 
-**Tests.** `test_the_network_may_approve_what_was_declined_for_want_of_a_minor_unit`, `a_least_part_needs_rules_9_and_an_event_that_may_be_approved_in_part`, and the two scripts `found/advice_after_a_partial_approval_of_nothing_*.py`.
+**Tests.** `test_the_network_may_approve_what_was_declined_for_want_of_a_minor_unit`, `a_least_part_needs_rules_9_and_an_event_that_may_be_approved_in_part`, and the two scripts `purchases/advice_after_a_partial_approval_of_nothing_*.py`.
 
 **Cost.** Such a request has eight more bytes if the account's minor unit is worth less than the merchant's. Until an upgrade is finalized, it also takes one more round trip.

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Fix.** Without an ID and field 7, its note also has a digest of fields 12, 13, 37, 38 and 90. Other exceptions keep their keys, so a repeat still meets a choice from before the upgrade.
 At first the digest stood beside a time of zeros, which made a reversal's note too long to record. An independent reading found that, and `the_longest_name_of_a_message_leaves_room_in_its_note_for_any_objection` checks it.
 
-**Tests.** `advices_without_an_id_or_a_time_of_sending_are_told_apart_by_their_details`, and `found/second_advice_without_an_id_is_never_listed.py`.
+**Tests.** `advices_without_an_id_or_a_time_of_sending_are_told_apart_by_their_details`, and `clearing/second_advice_without_an_id_is_never_listed.py`.
 
 **Cost.** Such a message that is repeated across the upgrade is listed twice. Two that agree in all those fields still look like a message and its repeat.

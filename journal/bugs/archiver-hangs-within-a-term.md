@@ -13,7 +13,7 @@ no longer count as signs of life, as when it is cut off. That covers the keeper'
 
 We weighed a fixed time for each batch, and did not build it. Archivers behind a slow link would take each other's shards before any upload ended.
 
-**Tests.** `found/archiver_that_hangs_within_a_term_keeps_its_shards.py`, `found/long_upload_costs_no_archiver_its_shards.py`, and `a_call_hangs_only_once_later_writes_show_that_it_has_had_ample_time`.
+**Tests.** `archive/archiver_that_hangs_within_a_term_keeps_its_shards.py`, `archive/long_upload_costs_no_archiver_its_shards.py`, and `a_call_hangs_only_once_later_writes_show_that_it_has_had_ample_time`.
 
 **Cost.** Each call takes a lock twice. Listings and large calls needed [a second fix](archiver-whose-large-call-hangs.md).
 A store that holds up one small call for 8 s while it serves the others causes a takeover.

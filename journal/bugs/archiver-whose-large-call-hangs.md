@@ -14,8 +14,8 @@ The pace is that of the best write, since a mean would let the heartbeats dilute
 
 **Rejected.** Probes alone would take a long listing for a hung one, as its time is latency too. An assumed pace for the first large upload would cost an archiver on a slow link its shards.
 
-**Tests.** `found/archiver_whose_listing_hangs_keeps_its_shards.py` and `found/archiver_whose_upload_hangs_keeps_its_shards.py` failed before. There are three more tests in `place/src/calls.rs`, and one in `transport.rs`.
-No test hangs a real bucket. `found/long_upload_costs_no_archiver_its_shards.py` still holds.
+**Tests.** `archive/archiver_whose_listing_hangs_keeps_its_shards.py` and `archive/archiver_whose_upload_hangs_keeps_its_shards.py` failed before. There are three more tests in `place/src/calls.rs`, and one in `transport.rs`.
+No test hangs a real bucket. `archive/long_upload_costs_no_archiver_its_shards.py` still holds.
 
 **Cost.** A slow upload is followed by a few probes. A large call still gets eight times what it needs at the probes' pace, which is at least 64 times the store's latency. So its takeover can take more than 10 s.
 A folder is read in pieces of 1 MiB, and each step takes a lock.

@@ -10,6 +10,6 @@ Severity: wrong refusal. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The same test guards both. A shard that is short of copies still gives its old checkpoint, as it may be unable to finish the next. `restore` takes such a backup with the same option.
 
-**Tests.** `a_backup_has_no_checkpoint_from_before_a_trusted_replay`, and `found/backup_copies_the_replay_that_differs.py`.
+**Tests.** `a_backup_has_no_checkpoint_from_before_a_trusted_replay`, and `backup/backup_copies_the_replay_that_differs.py`.
 
 **Cost.** That backup waits for one checkpoint, or gives up after `--wait-seconds`.

@@ -12,6 +12,6 @@ Severity: stall. Status: fixed in part. Date: 2027-01-09.
 
 **What is left.** [With three replicas it may turn to another slow one.](backup-turns-to-another-slow-replica.md)
 
-**Tests.** `found/backup_turns_from_a_sound_replica_to_the_slow_one.py`. CI skips it, as it demands a rate.
+**Tests.** `backup/backup_turns_from_a_sound_replica_to_the_slow_one.py`. CI skips it, as it demands a rate.
 
 **Cost.** Such a backup takes 10 s longer than with 0.3, and may then copy a checkpoint that has yet to be compared.

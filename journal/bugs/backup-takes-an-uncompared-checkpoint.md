@@ -12,6 +12,6 @@ Severity: wrong balance. Status: fixed in part. Date: 2027-01-09.
 
 **What is left.** It asks only the processes that it takes for the replicas, which may leave out a spare that has a node's place. And a backup that leaves a slow or failed source takes whatever the next one has. Both matter only beside faulty memory, which the promises do not cover.
 
-**Tests.** `found/backup_takes_a_checkpoint_that_was_never_compared.py`.
+**Tests.** `backup/backup_takes_a_checkpoint_that_was_never_compared.py`.
 
 **Cost.** One more call to each replica. A hung replica delays a backup's start by that call's 5 s.

@@ -10,4 +10,4 @@ Severity: stall. Status: open. Date: 2027-01-09.
 
 **Fix.** None was built. It should go back to the replica that it passed over.
 
-**Tests.** `found/backup_turns_from_one_slow_replica_to_another.py` is expected to fail. CI skips it, as it demands a rate.
+**Tests.** `backup/backup_turns_from_one_slow_replica_to_another.py` is expected to fail. CI skips it, as it demands a rate.

@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The edge asks the router's own question of every request before it sends any. That also covers an opening balance below its limit.
 
-**Test.** `test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all`, and `testing/regressions/found/batch_with_a_malformed_event_is_sent.py`.
+**Test.** `test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all`, and `testing/regressions/clients/batch_with_a_malformed_event_is_sent.py`.
 
 **Cost.** Such a batch is now refused whole as `invalid`.

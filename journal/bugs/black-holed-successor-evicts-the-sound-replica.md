@@ -11,6 +11,6 @@ The bad replica, in turn, counted its own witness as a peer that hears it. The f
 
 **Fix.** A node counts machines, and being heard on its own machine does not speak for it. The hand-over itself is now refused, as [the spare's path fails its trial](idle-paths-count-untried.md).
 
-**Tests.** The scenario `black-hole-at-a-successor` fails with `BlameCountsEveryPeer` planted. `found/black_holed_successor_evicts_the_sound_replica.py` now begins the fault after the hand-over, and fails without the fix.
+**Tests.** The scenario `black-hole-at-a-successor` fails with `BlameCountsEveryPeer` planted. `network/black_holed_successor_evicts_the_sound_replica.py` now begins the fault after the hand-over, and fails without the fix.
 
 **Cost.** None. Two machines cannot tell whose fault it is, so the first epoch with a third may still keep the bad one, until its long datagrams are lost there too.

@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It offers none until it has replayed its log and published that checkpoint. A shard that is short of copies is excepted, as it may need the copier to finish one.
 
-**Tests.** `a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay`, and `found/blank_replica_copies_the_replay_that_differs.py`.
+**Tests.** `a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay`, and `replays/blank_replica_copies_the_replay_that_differs.py`.
 
 **Cost.** That copy begins one checkpoint later.

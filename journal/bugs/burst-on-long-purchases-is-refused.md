@@ -13,6 +13,6 @@ A record is measured only once its request is taken, as a flood consists of refu
 
 Those were too dear already. On a very busy host, the flood of 300,000 plain requests left 1 of another holder's 600 payments unknown before this change, and 9 after it. A plain request now finds the bucket empty without a second search.
 
-**Tests.** `a_record_is_charged_by_its_length_and_an_idle_shard_takes_a_whole_batch_about_any`, `found/small_burst_on_long_purchases_is_overloaded.py` and `purchases/one_hold_with_many_captures_stops_exceptions_and_clear.py`.
+**Tests.** `a_record_is_charged_by_its_length_and_an_idle_shard_takes_a_whole_batch_about_any`, `edge/small_burst_on_long_purchases_is_overloaded.py` and `purchases/one_hold_with_many_captures_stops_exceptions_and_clear.py`.
 
 **Cost.** A burst can delay a shard's other answers by about 50 ms, and not 6 ms, going by 50 µs for each record. A request about a long record takes up to six more searches.

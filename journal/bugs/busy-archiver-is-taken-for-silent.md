@@ -13,7 +13,7 @@ next. For all that time it was silent. We have staged this, but cannot prove tha
 
 **Fix.** The heartbeat has a thread of its own, and beats up to three more times after a term has ended. A repair also stops at the next file when its term ends.
 
-At first it beat without limit. An independent test hung one write, and that archiver kept its shard for good (`found/stuck_archiver_keeps_its_shards.py`).
+At first it beat without limit. An independent test hung one write, and that archiver kept its shard for good (`archive/stuck_archiver_keeps_its_shards.py`).
 The promise of a takeover within 10 s sets the limit, so a term that takes more than about 8 s to wind down still costs a takeover.
 
 **Tests.** `an_archiver_whose_last_term_winds_down_shows_that_it_runs_but_not_for_ever` holds a sweep up, ends the term, and waits for two heartbeats and then for a takeover.

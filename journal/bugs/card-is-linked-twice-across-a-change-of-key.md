@@ -12,7 +12,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Rejected.** Claiming the card under every older key as well would refuse the second link, but would let a leaked old key reveal new cards, which is what a change is for.
 
-**Test.** `of_two_links_the_older_stands_and_is_blocked_if_they_lead_to_different_accounts`, `test_an_import_that_a_change_of_key_has_crossed_fails`, and `testing/regressions/found/card_import_beside_change_key_links_a_card_twice.py`.
+**Test.** `of_two_links_the_older_stands_and_is_blocked_if_they_lead_to_different_accounts`, `test_an_import_that_a_change_of_key_has_crossed_fails`, and `testing/regressions/cards/card_import_beside_change_key_links_a_card_twice.py`.
 
 **Cost.** Such a card must be replaced.
 

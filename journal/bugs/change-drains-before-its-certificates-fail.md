@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** `move`, `routers remove` and `replica remove` first open the authority, and try its files and `revoked.pem`. `move` also tries the holder's file.
 
-**Tests.** `found/change_drains_and_then_cannot_write_its_certificates.py`.
+**Tests.** `operating/change_drains_and_then_cannot_write_its_certificates.py`.
 
 **Cost.** None. `authorities.pem` is not tried, as only the first revocation after an upgrade writes it.

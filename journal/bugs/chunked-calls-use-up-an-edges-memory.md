@@ -11,6 +11,6 @@ KiB until its answer.
 
 **Fix.** Such a body counts part by part as it comes. Giving the surplus back after the last part would still have let slow uploads take it all.
 
-**Tests.** `test_a_chunked_body_takes_only_the_space_of_what_has_come`, and `found/waiting_http_calls_have_an_edge_hang_up_iso8583.py`.
+**Tests.** `test_a_chunked_body_takes_only_the_space_of_what_has_come`, and `edge/waiting_http_calls_have_an_edge_hang_up_iso8583.py`.
 
 **Cost.** An HTTP call takes a few more small allocations and one copy of its body. That was not measured.

@@ -11,7 +11,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Fix.** An exception whose cause can be mended is also closed by a later posting that differs from it only in the file's name (`Case::is_renamed_in`). An earlier posting does not close it, nor does one that has an exception
 of its own, since either may be another day's shipment. Naming a row after only its own hold's rows would have dropped the next day's equal shipment again.
 
-**Test.** `testing/regressions/found/corrected_file_leaves_a_posted_rows_exception_open.py`.
+**Test.** `testing/regressions/clearing/corrected_file_leaves_a_posted_rows_exception_open.py`.
 
 **Cost.** If the file is not run again, an identical row of the same hold in a later file closes the exception, as under release 0.3.
 

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** That shard now lists them. Before `clear` sends a row without a step, and before `resolve` posts an unknown card's event, they give the account the card's dismissals for that purchase. The account's shard then doubts the row, which becomes `id_conflict`.
 
-**Tests.** `test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry`, and the script `found/corrected_file_posts_a_dismissed_row_after_expire.py`.
+**Tests.** `test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry`, and the script `clearing/corrected_file_posts_a_dismissed_row_after_expire.py`.
 
 **Cost.** `clear` makes one more read for each card key, for each card that has a row without a step.

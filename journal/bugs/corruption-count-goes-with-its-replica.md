@@ -10,6 +10,6 @@ Severity: missing alert. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The process keeps the count of each member that closes or fails.
 
-**Tests.** `found/damaged_folder_of_a_replaced_node_raises_no_alert.py`.
+**Tests.** `operating/damaged_folder_of_a_replaced_node_raises_no_alert.py`.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ An independent test of the clocks found it. A replica whose clocks ran fast was 
 
 **Rejected.** Also limiting a peer's steady time by the receiver's own clocks. A joiner needs it precisely to learn which of those are behind.
 
-**Test.** `testing/regressions/found/cut_off_fast_clock_silences_the_right_ones.py`. The fix costs nothing.
+**Test.** `cut_off_fast_clock_silences_the_right_ones.py`. The fix costs nothing.

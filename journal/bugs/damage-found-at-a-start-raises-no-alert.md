@@ -10,6 +10,6 @@ Severity: false report. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Recovery counts a damaged folder. The rule also fires for any count of a process that is less than an hour old.
 
-**Tests.** `found/folder_found_damaged_at_a_start_raises_no_alert.py`, and a case in `deploy/alerts.test.yml`. Both failed first.
+**Tests.** `operating/folder_found_damaged_at_a_start_raises_no_alert.py`, and a case in `deploy/alerts.test.yml`. Both failed first.
 
 **Cost.** None.

@@ -17,6 +17,6 @@ That wait is a right refusal, and so no known issue. We staged it twice. After a
 After a restore the feed lacked its changes, and archiving waited, as the run was the only record of a payment that stands. The log named the file and said to put a sound copy back.
 `--accept-gap`, which docs/operating/archive.md names for this case, then let archiving go on.
 
-**Tests.** `a_repair_gets_past_a_damaged_published_file_which_stops_queries_until_a_sound_copy_is_back`, and the two `found/damaged_published_file_*.py`.
+**Tests.** `a_repair_gets_past_a_damaged_published_file_which_stops_queries_until_a_sound_copy_is_back`, and the two `archive/damaged_published_file_*.py`.
 
 **Cost.** None on a request's path.

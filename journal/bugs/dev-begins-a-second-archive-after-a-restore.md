@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** `restore --dir` writes the place into the new cluster file. Nothing can read the archive until an archiver has run with `--after-restore`, and the guide now has that line.
 
-**Tests.** `a_cluster_that_is_restored_into_a_folder_goes_on_with_the_archive_that_it_was_given`, and `found/dev_begins_a_second_archive_after_a_restore.py`.
+**Tests.** `a_cluster_that_is_restored_into_a_folder_goes_on_with_the_archive_that_it_was_given`, and `archive/dev_begins_a_second_archive_after_a_restore.py`.
 
 **Cost.** None.

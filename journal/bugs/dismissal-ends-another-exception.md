@@ -24,7 +24,7 @@ Whoever finishes a link under a newer key shows the old ID's dismissals to the n
 
 **A lead that we left.** An `id_conflict` whose own step is free can be given another step, and a later advice of its own step is then posted too. That is the person's word that they are two payments, which they are if the network has used one ID twice. For `--new`, see [its own file](doubted-row-is-posted-beside-its-advice.md).
 
-**Tests.** `found/dismissed_copy_from_an_edge_drops_the_files_row.py`, `found/dismissed_conflict_drops_its_original_on_an_unknown_card.py` and `found/edge_lists_a_dismissed_row_again_after_a_change_of_key.py`. In `test_exceptions.py`, the two tests that end in `is_one_exception`,
+**Tests.** `clearing/dismissed_copy_from_an_edge_drops_the_files_row.py`, `clearing/dismissed_conflict_drops_its_original_on_an_unknown_card.py` and `clearing/edge_lists_a_dismissed_row_again_after_a_change_of_key.py`. In `test_exceptions.py`, the two tests that end in `is_one_exception`,
 `test_an_edge_that_has_only_a_cards_new_id_heeds_a_dismissal_under_its_old_one` and `test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismissed`.
 
 **Cost.** An edge makes one more read for an event of a card that has dismissals. After a change of key, such a dismissal takes 336 more bytes of `account_memory`, and a forwarded card two more links. A twin that differs in naming its currency may be listed once its line is resolved. The same choice then closes it, and moves nothing.

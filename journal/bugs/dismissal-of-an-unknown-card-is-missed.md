@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Cause.** Such a dismissal has no account whose shard could keep it. It is kept under a hash of the event, and each way from there to the account had a hole.
 
-| How it showed | Fix | Script in `testing/regressions/found` |
+| How it showed | Fix | Script in `testing/regressions` |
 | --- | --- | --- |
 | With one shard down, about half of the other shard's reversals got `91`. The edge read each event's hash, which may be on any shard. | The card's own shard says whether it has dismissals, and only then does the edge read hashes. | `dead_shard_refuses_reversals_of_the_healthy_ones.py` |
 | An edge posted a row that 0.3 had dismissed. | It reads that release's hash too, and finalizing marks the card. | `edge_posts_a_row_that_was_dismissed_with_its_card.py --old` |
@@ -19,17 +19,17 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | After a change of key, an ISO 8583 edge listed it again while its card stayed unknown. | It asks the card's other IDs first. | `iso_lists_a_dismissed_advice_again_after_a_change_of_key.py` |
 | While the card stayed unknown, a repeat got `14`, and after `archive expire` it was listed again. | The card's shard answers the edge's exception with `resolved`. | None. `test_a_dismissed_advice_is_resolved_while_its_card_stays_unknown` shows it. |
 
-**The last holes.** All that depended on somebody who knew both the card and its account. A bare link, such as that of a client of release 0.3, told the account nothing (`found/bare_link_leaves_its_dismissal_behind.py`).
-Nor did anybody if the key changed, an edge or a program linked the card, and only then was its exception dismissed (`found/advice_dismissed_after_its_link_under_a_new_key_is_posted.py`, from an independent test of the edges).
+**The last holes.** All that depended on somebody who knew both the card and its account. A bare link, such as that of a client of release 0.3, told the account nothing (`clearing/bare_link_leaves_its_dismissal_behind.py`).
+Nor did anybody if the key changed, an edge or a program linked the card, and only then was its exception dismissed (`clearing/advice_dismissed_after_its_link_under_a_new_key_is_posted.py`, from an independent test of the edges).
 
 Now every shard keeps such a dismissal for all its accounts, before `resolve` writes anything else. The event is then an `id_conflict` wherever it comes. A split gives it to both halves, and a restore to each new shard.
 We had rejected this twice: first because a corrected row would have been `resolved`, which no longer holds, and then because it becomes a second exception. That is still so, and we now prefer it to a wrong posting.
 
-That fix caused a double posting, which an independent test found within the hour. The corrected row was `id_conflict`, `clear` then posted a second version of it, and `resolve` took the person to know of that (`found/dismissed_wrong_card_lets_a_row_be_posted_twice.py`).
-It also missed a row whose file had gained a line (`found/dismissed_row_in_a_longer_file_is_posted.py`). A row that was dismissed on a card now casts doubt on all its versions, on every account, so only a person posts any of them.
+That fix caused a double posting, which an independent test found within the hour. The corrected row was `id_conflict`, `clear` then posted a second version of it, and `resolve` took the person to know of that (`clearing/dismissed_wrong_card_lets_a_row_be_posted_twice.py`).
+It also missed a row whose file had gained a line (`clearing/dismissed_row_in_a_longer_file_is_posted.py`). A row that was dismissed on a card now casts doubt on all its versions, on every account, so only a person posts any of them.
 
 **What remains.** An HTTP edge has only the card's new ID, and `resolve` only the old one. Unless a link or a command has had the number since the dismissal, or a command before it, a repeat there is listed again, where it should be `resolved`. No money moves unless a person posts it.
-`found/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it, and is expected to fail.
+`clearing/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it, and is expected to fail.
 
 | Rejected | Why |
 | --- | --- |

@@ -14,6 +14,6 @@ That left `resolve` exiting with 0. An edge could leave a forwarding link for ev
 But it need prove nothing, as a person can decide. If the key has changed since the exception, `resolve --dismiss` now searches the archive for the event. If it finds it, it names the account, lists the exception as `id_conflict` and exits with 1. A second dismissal stands.
 This works whoever has made the link.
 
-**Tests.** `test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_under_its_cards_old_id`, `found/resolve_dismisses_an_advice_that_was_posted.py` and `found/dismissal_under_an_old_card_id_overlooks_the_posting.py`.
+**Tests.** `test_an_advice_that_was_posted_keeps_its_answer_although_it_is_dismissed_under_its_cards_old_id`, `clearing/resolve_dismisses_an_advice_that_was_posted.py` and `clearing/dismissal_under_an_old_card_id_overlooks_the_posting.py`.
 
 **Cost.** The repeat of an event that was dismissed with its card takes one more request, which may count in `id_memory_refusals_total`. Dismissing an unknown card's exception takes 15 look-ups in the archive, and if it is from before a change of key, a reading of all changes since.

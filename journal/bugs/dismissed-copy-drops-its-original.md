@@ -29,7 +29,7 @@ the original was closed with it. `resolve` now refuses that dismissal until the 
 | Never tell the account | It deletes the most code, but a gateway that finds cards by itself would post a dismissed advice's repeat. |
 | Tell every shard at once, so that links need do nothing | Each corrected card number would make a second exception, and a dismissal would need every shard. [It was built later](dismissal-of-an-unknown-card-is-missed.md), beside the links. |
 
-**Tests.** `found/dismissed_copy_from_another_file_drops_its_original.py`, `test_the_dismissal_of_a_copy_on_another_card_leaves_its_original_to_a_person`, `test_a_copy_that_names_the_account_is_not_dismissed_while_its_original_waits_for_its_card` and
+**Tests.** `clearing/dismissed_copy_from_another_file_drops_its_original.py`, `test_the_dismissal_of_a_copy_on_another_card_leaves_its_original_to_a_person`, `test_a_copy_that_names_the_account_is_not_dismissed_while_its_original_waits_for_its_card` and
 `an_event_that_was_dismissed_on_one_card_is_left_to_a_person_when_it_comes_another_way`. The seeded histories of `clear` had excused any payment of which some version was dismissed, and now demand that it was dismissed on the row's card.
 
 **Cost.** Version 16's command and stored choice have eight more bytes. A sender that names the account makes a second exception of an event that was dismissed on a card. Each event takes one more look in the table of choices.

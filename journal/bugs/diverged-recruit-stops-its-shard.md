@@ -13,6 +13,6 @@ the runbook's restart did not help.
 
 **Rejected.** Having it report that it is not ready. A replay can also differ after the replica has been admitted, and a plan may name an unready replica in a cold start.
 
-**Tests.** The scenario `rule-4-recruits-replay-differs`, and `found/recruit_whose_replay_differs_stops_its_shard.py`.
+**Tests.** The scenario `rule-4-recruits-replay-differs`, and `replays/recruit_whose_replay_differs_stops_its_shard.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 The first fix left out a row without a step unless its step had posted something, so an advice that came after `--new` was still posted beside it. An independent test of the edges found that. Any purchase that the archive has whole, and that has no plain hold, may yet get a message, so the exclusion is gone.
 
-**Tests.** `found/resolve_new_posts_a_doubted_row_ahead_of_its_advice.py` and `test_a_row_that_is_in_doubt_only_for_a_resolved_one_is_not_posted_beside_its_advice`.
+**Tests.** `clearing/resolve_new_posts_a_doubted_row_ahead_of_its_advice.py` and `test_a_row_that_is_in_doubt_only_for_a_resolved_one_is_not_posted_beside_its_advice`.
 
 **Cost.** One more look-up in the archive.

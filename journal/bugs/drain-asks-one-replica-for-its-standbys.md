@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It takes those that all the staying replicas have in common, as `status` already did.
 
-**Tests.** `found/drain_asks_only_the_first_replica_for_its_standbys.py`.
+**Tests.** `operating/drain_asks_only_the_first_replica_for_its_standbys.py`.
 
 **Cost.** None.

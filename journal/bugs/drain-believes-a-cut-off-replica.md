@@ -10,6 +10,6 @@ Severity: false all-clear. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Only a member that serves or is changing its epoch can tell, and for a spare only one of a shard that talks to it.
 
-**Tests.** `found/drain_believes_a_replica_that_is_cut_off_itself.py`. The case of another shard's spare was only read in the code.
+**Tests.** `operating/drain_believes_a_replica_that_is_cut_off_itself.py`. The case of another shard's spare was only read in the code.
 
 **Cost.** `drain` of a process that is truly down fails while every replica that would hear it is stalled. `move` goes on, and says to turn the process off.

@@ -11,6 +11,6 @@ Severity: false all-clear. Status: fixed. Date: 2027-01-09.
 **Fix.** It takes the word of a replica that would hear it. Without that, `drain` refuses. `move` and the removals go on, and say that the process must be turned off. They revoke its certificate,
 and a disk must be able to move to a new host while its whole shard is down.
 
-**Tests.** `a_silent_spare_is_not_called_drained_while_no_replica_answers`, and `found/drain_says_drained_when_no_admin_port_answers.py`.
+**Tests.** `a_silent_spare_is_not_called_drained_while_no_replica_answers`, and `operating/drain_says_drained_when_no_admin_port_answers.py`.
 
 **Cost.** `drain` of a process that is truly down fails while all the replicas are too.

@@ -11,6 +11,6 @@ By reading, the same mistake let `voter replace` take the last voter of a replic
 
 **Fix.** Both count a process's quorum among the voters that have a seat now.
 
-**Tests.** `found/drain_counts_voters_that_have_lost_their_seats.py`, and `voters_that_have_lost_their_seats_count_toward_no_quorum`.
+**Tests.** `operating/drain_counts_voters_that_have_lost_their_seats.py`, and `voters_that_have_lost_their_seats_count_toward_no_quorum`.
 
 **Cost.** `drain` asks every voter for its seats if a replica misses one. To stop a sound voter still takes a majority of the cluster file's, so dead ones are replaced first.

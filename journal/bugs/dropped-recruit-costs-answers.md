@@ -14,6 +14,6 @@ entries, yet an accepted loss may go on from its log.
 The shard still needs the operator, as no listed replica is left.
 At first, answers were still lost if the replica did not hear the witness, or if only a retired witness continued its log. [A second fix](dropped-recruit-ignores-a-retired-witness.md) ended both.
 
-**Tests.** The scenario `dropped-recruit-costs-answers-that-the-witness-has`, which fails with the fix taken out, and `found/dropped_recruit_costs_answers_that_the_witness_has.py`.
+**Tests.** The scenario `dropped-recruit-costs-answers-that-the-witness-has`, which fails with the fix taken out, and `membership/dropped_recruit_costs_answers_that_the_witness_has.py`.
 
 **Cost.** None.

@@ -21,7 +21,7 @@ but three places counted only listed replicas.
 We did not isolate which of the other two places caused that.
 
 **Tests.** The scenarios `dropped-recruit-ignores-its-own-retired-witness`, whose gap arises only with some seeds, and `dropped-recruit-needs-a-retired-witness-elsewhere`, which always has one.
-`found/dropped_recruit_ignores_its_own_retired_witness.py` lost all 50 payments without the fix, and none in two runs with it.
+`membership/dropped_recruit_ignores_its_own_retired_witness.py` lost all 50 payments without the fix, and none in two runs with it.
 We suspected that a replica without a place would stall on a stretch that is longer than its log. `dropped-recruit-fetches-more-than-its-log-holds` passed even before the fix.
 
 **Cost.** If such a replica cannot reach the witness, `accept-loss` refuses until the operator repairs that or stops one of them.

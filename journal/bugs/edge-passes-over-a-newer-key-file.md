@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It takes up a file that has every key of the ledger's that it has now.
 
-**Tests.** `test_an_edge_takes_up_a_newer_file_that_is_not_the_newest`, and `found/edge_passes_over_a_newer_key_file.py`.
+**Tests.** `test_an_edge_takes_up_a_newer_file_that_is_not_the_newest`, and `cards/edge_passes_over_a_newer_key_file.py`.
 
 **Cost.** None.

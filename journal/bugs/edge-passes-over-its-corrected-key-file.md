@@ -10,6 +10,6 @@ Severity: wrong refusal. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A key that was never compared and has never found a card gives way to its file, as it would in a restart. So the file may also be corrected before any card is missed.
 
-**Tests.** `found/edge_passes_over_its_corrected_key_file.py`.
+**Tests.** `cards/edge_passes_over_its_corrected_key_file.py`.
 
 **Cost.** Such an edge also takes up a wrong file in place of a right one, until that is corrected.

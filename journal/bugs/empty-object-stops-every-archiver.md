@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** After a refused range the object's size is asked for. An empty one reads as empty, as in a folder, and so counts as damaged.
 
-**Tests.** `found/empty_file_in_a_bucket_stops_every_archiver.py`, on a real S3 server.
+**Tests.** `archive/empty_file_in_a_bucket_stops_every_archiver.py`, on a real S3 server.
 
 **Cost.** One more call after a refused range.

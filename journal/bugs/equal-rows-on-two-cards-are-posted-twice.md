@@ -19,7 +19,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 | Count in the file's order | Sorting would swap a dismissed row with a posted one. |
 | Count by card before finalizing too | A row that 0.3 has posted could get another number, and be posted again. |
 
-**Tests.** In `testing/regressions/found`: `linking_a_card_renumbers_rows_and_posts_one_twice.py` and `unfinalized_clear_posts_one_reference_on_two_cards_twice.py`.
+**Tests.** In `testing/regressions`: `linking_a_card_renumbers_rows_and_posts_one_twice.py` and `unfinalized_clear_posts_one_reference_on_two_cards_twice.py`.
 
 **Cost.** `clear` keeps 16 bytes more for each such part. Before finalizing, a true second shipment without a reference on the other card needs a person.
 

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It takes what the step stands at from the ledger's own rules. A reversal alone leaves nothing standing.
 
-**Tests.** `test_a_reversal_whose_sale_has_expired_is_no_unconfirmed_refund` and `found/expire_makes_an_unconfirmed_refund_of_a_reversal.py`.
+**Tests.** `test_a_reversal_whose_sale_has_expired_is_no_unconfirmed_refund` and `clearing/expire_makes_an_unconfirmed_refund_of_a_reversal.py`.
 
 **Cost.** None.

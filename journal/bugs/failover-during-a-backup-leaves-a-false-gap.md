@@ -10,6 +10,6 @@ Severity: wrong refusal. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The restore's notice has each shard's lineage in the backup. A shard casts no doubt if the archive has read the backup's last branch at least as far. Without a notice the doubt remains, and `--backup` gives one.
 
-**Tests.** `a_backup_from_between_two_branches_leaves_a_gap_only_if_it_goes_further_in_the_first` and `found/failover_during_a_backup_gives_the_archive_a_false_gap.py`.
+**Tests.** `a_backup_from_between_two_branches_leaves_a_gap_only_if_it_goes_further_in_the_first` and `backup/failover_during_a_backup_gives_the_archive_a_false_gap.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: stall, in tests that share a host. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It compares them with the time of a file that it has just made.
 
-**Tests.** Only `found/voter_with_a_false_clock_erases_other_voters_receipts.py`, which has a `/dev/shm` of its own.
+**Tests.** Only `time/voter_with_a_false_clock_erases_other_voters_receipts.py`, which has a `/dev/shm` of its own.
 
 **Cost.** None.

@@ -6,7 +6,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **How it showed.**
 
-| What happened | Script in `testing/regressions/found` |
+| What happened | Script in `testing/regressions` |
 | --- | --- |
 | `resolve` called a row with a step a conflict, since the next step had the same reference. Chosen again, it was posted beside its own advice. | `false_conflict_posts_a_numbered_row_twice.py` |
 | A row that a person had given its true hold was posted again by the corrected file. | `corrected_hold_posts_a_resolved_row_again.py` |

@@ -16,4 +16,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** A `reverse` takes up to 5 more bytes of `id_memory`, and about 9 more in the feed.
 
-**Test.** `finalizing_does_not_make_an_earlier_reversal_end_its_hold`. On real processes: `testing/regressions/found/finalizing_ends_a_hold_after_an_old_reversal.py`.
+**Test.** `finalizing_does_not_make_an_earlier_reversal_end_its_hold`. On real processes: `testing/regressions/upgrading/finalizing_ends_a_hold_after_an_old_reversal.py`.

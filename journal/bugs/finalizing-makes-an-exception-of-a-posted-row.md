@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A row with a reference is the same in any file, so under rules 9 its former digest counts with either value of the bit. That needs no archive. A part without a reference stays an exception, as it is in any other file.
 
-**Tests.** `a_part_from_before_rules_9_is_known_by_its_reference_in_a_file_that_has_gained_the_final_row`, and the script `found/finalizing_makes_an_exception_of_a_posted_row.py`.
+**Tests.** `a_part_from_before_rules_9_is_known_by_its_reference_in_a_file_that_has_gained_the_final_row`, and the script `clearing/finalizing_makes_an_exception_of_a_posted_row.py`.
 
 **Cost.** For such a row `clear` reads one more key of a resolution, and one more for each card key.

@@ -16,7 +16,7 @@ routers stumble.
 Turning the runbook's steps round would not have been enough, as hosts may get the file in any order.
 
 The first fix counted only routers that were down. An independent test of it started them before the nodes had the file, so that they greeted but did not serve. Those count
-too, as `found/first_router_that_does_not_serve_shuts_gateways_out.py` shows.
+too, as `clients/first_router_that_does_not_serve_shuts_gateways_out.py` shows.
 
 **Tests.** `nodes_take_a_gateway_until_the_first_router_has_served_it_and_never_afterward`, `a_new_gateway_pays_while_the_first_routers_have_yet_to_be_started`,
 and `manual/first_routers_shut_out_gateways_until_they_run.py`.

@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **What remains.** Until the memory is raised and a command has run, the full shard can post what release 0.3 dismissed. After a refused dismissal, the event needs a person on the shards that had room. Asking each shard for room first would only narrow that, and was not built.
 
-**Tests.** `found/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py`. `found/refused_dismissal_binds_the_other_shards.py` is expected to fail.
+**Tests.** `clearing/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py`. `clearing/refused_dismissal_binds_the_other_shards.py` is expected to fail.
 
 **Cost.** Each `clear` and `resolve` sends every shard one request for each archived dismissal of a card that is still unknown.

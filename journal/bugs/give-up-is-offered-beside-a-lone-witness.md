@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It refuses the third too, and names `accept-loss`, unless a replica is catching up with the witness. That wait ends by itself.
 
-**Tests.** `found/give_up_is_offered_while_no_replica_reaches_the_witness.py`.
+**Tests.** `operating/give_up_is_offered_while_no_replica_reaches_the_witness.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The command refuses such a shard at once, with or without its flag, and names `accept-loss`. So does the page.
 
-**Tests.** `giving_up_a_member_that_a_cold_start_waits_for_points_to_the_loss`, and `found/runbook_gives_up_a_disk_that_only_accept_loss_can.py`.
+**Tests.** `giving_up_a_member_that_a_cold_start_waits_for_points_to_the_loss`, and `operating/runbook_gives_up_a_disk_that_only_accept_loss_can.py`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 **Fix.** The guide's steps now copy the archive before finalizing, and go back to that copy. No code has changed: release 0.3 cannot be taught to pass over a record.
 Having the new program take the later changes out is not enough. The test found that 0.3 then still fails on the index.
 
-**Tests.** `found/going_back_after_finalizing_stops_the_archive.py` follows the new steps. It failed with the old ones.
+**Tests.** `upgrading/going_back_after_finalizing_stops_the_archive.py` follows the new steps. It failed with the old ones.
 
 **Cost.** Whoever wants that way back must keep a copy of the archive, or else begin a new one.

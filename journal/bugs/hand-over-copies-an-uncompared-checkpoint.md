@@ -14,6 +14,6 @@ We first thought of having a source withhold a checkpoint until it is compared. 
 
 **What is left.** A bit that flips in the only replica that serves, or that a replica hands on before any peer begins that checkpoint, has nothing to be compared with. The promises assume that processes compute rightly. We did not try splits.
 
-**Tests.** `found/hand_over_copies_a_checkpoint_that_was_never_compared.py`.
+**Tests.** `replays/hand_over_copies_a_checkpoint_that_was_never_compared.py`.
 
 **Cost.** A hand-over can take as much longer as one checkpoint of the node that leaves.

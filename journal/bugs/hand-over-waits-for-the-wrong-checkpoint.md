@@ -13,4 +13,4 @@ Severity: wrong balance, and a false failure. Status: open. Date: 2027-01-09.
 
 **Fix.** Two fixes were too narrow, and no third was built. The rule belongs in the plan: a recruit should not be ready until another replica has confirmed a checkpoint at or after the one that it copied. An idle shard would then have to take one on demand.
 
-**Tests.** `found/hand_over_compares_an_earlier_checkpoint_than_it_copies.py` and `found/hand_over_misses_that_its_node_was_replaced.py` are expected to fail. CI skips them, as their stages are races with a checkpoint.
+**Tests.** `replays/hand_over_compares_an_earlier_checkpoint_than_it_copies.py` and `replays/hand_over_misses_that_its_node_was_replaced.py` are expected to fail. CI skips them, as their stages are races with a checkpoint.

@@ -10,6 +10,6 @@ Severity: wrong money. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Both take zeros for no hold, as [`clear` and the edges do](row-with-an-id-of-zeros-is-posted.md). We changed the readers and not the record, so archives that already have such postings come out right.
 
-**Tests.** `found/postings_with_a_hold_of_zeros_are_one_purchase.py`, which shows both.
+**Tests.** `clearing/postings_with_a_hold_of_zeros_are_one_purchase.py`, which shows both.
 
 **Cost.** None.

@@ -10,4 +10,4 @@ Severity: wrong answer. Status: open. Date: 2027-01-09.
 
 **Fix.** None was built. Undoing that change brings back a wrong order across shards after every leap second, for which seed 307 fails the simulator's campaign. We kept it, as this takes a capture in the last 2.5 s of a hold's life. It is a close choice.
 
-**Tests.** `found/hold_expires_early_long_after_a_step_back.py` is expected to fail. CI skips it, as its stage rests on a margin of 1.5 s.
+**Tests.** `time/hold_expires_early_long_after_a_step_back.py` is expected to fail. CI skips it, as its stage rests on a margin of 1.5 s.

@@ -34,6 +34,6 @@ An overload fills both logs, so it evicts nobody.
 
 **Rejected.** A shorter limit for each call. Any limit leaves a disk that is just within it.
 
-**Tests.** The scenarios `slow-checkpoint-throttles-alone` and `slow-checkpoints-on-both-replicas`, and `found/slow_checkpoint_disk_throttles_the_shard.py`.
+**Tests.** The scenarios `slow-checkpoint-throttles-alone` and `slow-checkpoints-on-both-replicas`, and `membership/slow_checkpoint_disk_throttles_the_shard.py`.
 
 **Cost.** The shard is throttled for over a second before the replica makes way, and again whenever that is tried anew, at intervals that double from 5 s to 320 s.

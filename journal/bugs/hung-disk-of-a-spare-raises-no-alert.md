@@ -10,6 +10,6 @@ Severity: false report. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The metric gives every reason of a witness but `full`. `wait` fails while the disk of any witness is hung.
 
-**Tests.** `found/dead_disk_of_one_of_two_spares_raises_no_alert.py`, which failed first. The reasons `clock`, `path` and `arbiter` were not staged on a spare.
+**Tests.** `operating/dead_disk_of_one_of_two_spares_raises_no_alert.py`, which failed first. The reasons `clock`, `path` and `arbiter` were not staged on a spare.
 
 **Cost.** None.

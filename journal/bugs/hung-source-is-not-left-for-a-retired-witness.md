@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Any witness that the shard counts on will do: a member, a retired one, or one with a closed stretch.
 
-**Tests.** The scenario `hung-source-is-not-left-for-a-retired-witness`, and `found/hung_source_is_not_left_for_a_retired_witness.py`.
+**Tests.** The scenario `hung-source-is-not-left-for-a-retired-witness`, and `membership/hung_source_is_not_left_for_a_retired_witness.py`.
 
 **Cost.** None.

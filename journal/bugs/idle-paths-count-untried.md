@@ -22,7 +22,7 @@ These limits remain:
 - No plan goes by the trials. Of two spares, the bad one may be named first, and is then evicted. A node that gets SIGTERM does not go by them either.
   The scenario `standby-that-failed-its-trial-is-named-first` shows that, and is expected to fail. It passes if the other spare has the bad path. With four seeds, no request was refused or waited over 100 ms.
 
-**Tests.** `found/standby_that_hears_no_replica_counts_as_ready.py` and `found/drain_stops_payments_beside_a_wrong_mtu.py`, and the scenarios `standby-behind-a-bad-path` and
+**Tests.** `operating/standby_that_hears_no_replica_counts_as_ready.py` and `network/drain_stops_payments_beside_a_wrong_mtu.py`, and the scenarios `standby-behind-a-bad-path` and
 `router-behind-a-bad-idle-path`, which fail with `UntriedPathCounts` planted.
 
 **Cost.** Each second, one full datagram each way on every session and between every replica and standby, and one call for each such pair. From 32 shards on the interval grows with their number.

@@ -11,7 +11,7 @@ the other shard's log.
 
 **Fix.** Only a present answer counts. Without one the card is refused as `unavailable`.
 
-**Tests.** `found/keyless_edge_takes_silence_for_no_key.py`.
+**Tests.** `cards/keyless_edge_takes_silence_for_no_key.py`.
 
 **Cost.** In a test cluster without a key, all ISO 8583 cards depend on one shard. An edge with a key is not affected, and every other cluster's has one.
 We looked again for a way round that. While that shard is down, a ledger without a key looks to the edge and to every other shard just like one that got its first key a moment before. Telling them apart would take a new request that marks every shard.

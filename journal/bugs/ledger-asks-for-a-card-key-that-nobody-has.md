@@ -14,6 +14,6 @@ no card could ever be linked again, as the ledger asked for the lost key. Two `c
 **Rejected.** Letting only `change-key` register a key would leave a killed command's key unregistered for ever. A lock alone ends with a killed writer. Our first try locked the key's folder, and waited for ever beside `dev`, which locks that too.
 
 **Test.** `commands_sync_the_names_of_the_files_and_folders_that_they_make`, `changes_at_the_same_time_each_leave_their_key_in_the_file`, and in `testing/regressions/`: `power/cut_during_change_key_leaves_a_key_that_nobody_has.py`
-and `found/two_change_keys_leave_a_key_that_nobody_has.py`.
+and `cards/two_change_keys_leave_a_key_that_nobody_has.py`.
 
 **Cost.** Two syncs for each reading of the key. A cluster that has already lost a key is not mended.

@@ -14,6 +14,6 @@ That this was also the first run's cause is likely, and cannot be shown without 
 
 **Rejected.** Having the driver pass a time with each answer, which every gateway would pay for.
 
-**Test.** `testing/regressions/found/load_dates_answers_before_they_came.py`.
+**Test.** `testing/regressions/clients/load_dates_answers_before_they_came.py`.
 
 **Cost.** One more reading of the clock for each answer, in the load generator only.

@@ -11,6 +11,6 @@ Severity: lost data. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Only rounds in a row that gain nothing count. A replica that is admitted early [goes on recovering](restart-during-the-fetch-frees-the-witness.md) in any case.
 
-**Tests.** `a_joiner_goes_on_for_as_long_as_its_broken_rounds_gain_something`, and `found/long_fetch_frees_the_witness_without_any_fault.py`.
+**Tests.** `a_joiner_goes_on_for_as_long_as_its_broken_rounds_gain_something`, and `membership/long_fetch_frees_the_witness_without_any_fault.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Increases are left out of that sum, as a hold's full reversal ends whatever is left of them.
 
-**Tests.** `test_a_hold_counts_as_reversed_whether_or_not_its_increase_was_reversed_first`, and `found/lookup_denies_the_reversal_of_an_increased_hold.py`.
+**Tests.** `test_a_hold_counts_as_reversed_whether_or_not_its_increase_was_reversed_first`, and `purchases/lookup_denies_the_reversal_of_an_increased_hold.py`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
-**Found by** an independent test of the clients: `lookup_says_reversed_of_money_that_stands.py` and `python_calls_a_partly_reversed_purchase_reversed.py`, in `testing/regressions/found/`.
+**Found by** an independent test of the clients: `lookup_says_reversed_of_money_that_stands.py` and `python_calls_a_partly_reversed_purchase_reversed.py`, in `testing/regressions`.
 
 **How it showed.** An edge said that a hold was given back in full while its capture of 900 stayed debited, and likewise of a reversed sale that its row had then posted. Python said so even after a partial reversal.
 

@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A request whose answer cannot be written logs the cause and the whole answer on standard error.
 
-**Tests.** `a_command_whose_output_is_lost_does_not_succeed_unless_its_reader_has_left`, and `found/lost_output_loses_the_id_of_a_payment.py`.
+**Tests.** `a_command_whose_output_is_lost_does_not_succeed_unless_its_reader_has_left`, and `clients/lost_output_loses_the_id_of_a_payment.py`.
 
 **Cost.** None.

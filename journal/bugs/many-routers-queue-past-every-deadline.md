@@ -16,6 +16,6 @@ That fits the large run, in which each of 150 routers could admit about 4,900 re
 **Fix.** Once answers take over 750 ms, the routers divide the floor among them. Below that nothing changes, so a joiner may still delay requests by 500 ms.
 
 **Tests.** `retries_through_many_routers_do_not_keep_a_shards_queue_beyond_their_deadlines` has the large run's numbers. With the old floor, over 200,000 of 270,000 requests are unsettled after 20 s, and now none is.
-`found/retries_through_many_routers_never_settle.py` demands 140,000 answers in time. It got 42,120 before the fix and 203,272 with it. Its first run with the fix got only 126,712, on a host whose load average was over 200.
+`clients/retries_through_many_routers_never_settle.py` demands 140,000 answers in time. It got 42,120 before the fix and 203,272 with it. Its first run with the fix got only 126,712, on a host whose load average was over 200.
 
 **Cost.** A router that has far more than its share of the traffic refuses sooner while its shard's answers take over 750 ms. What is admitted before the quota begins can still end as unknown: 20,000 to 72,000 requests in these runs.

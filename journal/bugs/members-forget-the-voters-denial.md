@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A node keeps each denial for 5 minutes, unless the same life of that voter takes it back. It does not make the voters' count its own, as a voter that ran through a suspension must still be able to overrule it.
 
-**Tests.** `found/members_forget_the_denial_of_voters_that_restart.py`. The model `leaps.rs` had excused such a node, and no longer does.
+**Tests.** `time/members_forget_the_denial_of_voters_that_restart.py`. The model `leaps.rs` had excused such a node, and no longer does.
 
 **Cost.** A cold start after a true step of most voters' clocks can wait the whole 5 minutes if those voters restart. A member that starts only after most voters have restarted still [follows the leap](short-leap-of-every-wall-clock.md#what-is-left).

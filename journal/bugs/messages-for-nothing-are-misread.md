@@ -13,9 +13,9 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Rejected.** Lowering the hold by one minor unit in the second case would make a conflict of it, but would move money that the message does not name.
 
 **Wrong at first.** The first fix asked whether field 62 was absent. An independent test of it showed that a verification's advice with zeros there then got `30`, and became an exception
-(`found/verification_advice_with_an_id_of_zeros_is_refused.py`). Zeros and blanks are now no ID.
+(`purchases/verification_advice_with_an_id_of_zeros_is_refused.py`). Zeros and blanks are now no ID.
 
 **Cost.** None. All three are in the edge, and need no finalizing.
 
 **Test.** One for each in `crates/edge/src/iso8583/tests.rs`. On real processes, in `testing/regressions`: `purchases/advice_for_nothing_without_a_currency_gets_00.py`,
-`found/small_partial_reversal_takes_a_whole_increment.py` and `found/full_reversal_with_an_unfilled_currency_leaves_its_debit.py`.
+`purchases/small_partial_reversal_takes_a_whole_increment.py` and `purchases/full_reversal_with_an_unfilled_currency_leaves_its_debit.py`.

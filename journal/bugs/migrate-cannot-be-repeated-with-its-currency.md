@@ -12,6 +12,6 @@ before the cluster file is written.
 **Fix.** The choice is a small file of its own, which stays. Writing the cluster file first was not taken: nodes could then start beside a record, and a later
 run would switch a blank folder back to it.
 
-**Tests.** `a_repeated_run_keeps_to_the_currency_with_which_the_first_folder_was_switched`, and `found/migrate_cannot_be_repeated_with_its_currency.py`.
+**Tests.** `a_repeated_run_keeps_to_the_currency_with_which_the_first_folder_was_switched`, and `upgrading/migrate_cannot_be_repeated_with_its_currency.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: wrong balance, and the sound copy lost. Status: fixed. Date: 2027-01-0
 
 **Fix.** They are compared there too. `migrate` refuses, names both folders, and changes nothing.
 
-**Tests.** `found/migrate_spreads_the_wrong_replicas_balance.py`.
+**Tests.** `upgrading/migrate_spreads_the_wrong_replicas_balance.py`.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ comes from the other folders.
 **Not staged.** Release 0.1 remembers only the first of the losses before its listed cuts. By reading, a folder that a second such loss gave up would pass for one of this
 history.
 
-**Tests.** `a_folder_that_was_given_up_many_epochs_ago_brings_no_lost_payment_into_the_feed`, and `found/migration_brings_a_lost_payment_back_into_the_feed.py`.
+**Tests.** `a_folder_that_was_given_up_many_epochs_ago_brings_no_lost_payment_into_the_feed`, and `upgrading/migration_brings_a_lost_payment_back_into_the_feed.py`.
 
 **Cost.** None.

@@ -18,7 +18,7 @@ The last rule also closes a lead of that test: beside a wall clock that was far 
 `clock-set-back-behind-closed-slots` had lost its stage, as a step of an hour now closes no slot. It steps 9 s. In `survivor-wakes-beside-the-arbiter` no clock that is left has seen the outage, so the operator now confirms the time. Both still fail with their planted bugs.
 
 **Tests.** The scenarios `rule-5-replicas-boot-with-old-clocks` and `rule-5-every-clock-is-set-back-and-right-again`, the tests of `clock/elapsed.rs`, and `a_reply_tells_the_monotonic_clock_of_this_life`.
-In `testing/regressions/found` are `running_voters_bear_out_no_suspension.py`, `replicas_that_boot_with_old_clocks_deny_the_outage.py` and `clocks_set_right_after_a_step_back_stop_the_shard.py`.
+In `testing/regressions` are `running_voters_bear_out_no_suspension.py`, `replicas_that_boot_with_old_clocks_deny_the_outage.py` and `clocks_set_right_after_a_step_back_stop_the_shard.py`.
 
 **Cost.** None on a request's path. If all of a shard's processes start while one wall clock is far ahead, they deny no leap until that clock has been right. A return to a time that all clocks had been believed to show is followed at once, even if that time was wrong.
 Clocks that have all been behind for over 11 hours make a leap when they are set right.

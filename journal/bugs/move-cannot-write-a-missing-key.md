@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It tries to write beside such a file too.
 
-**Tests.** `found/move_drains_and_then_cannot_write_a_missing_key.py`.
+**Tests.** `operating/move_drains_and_then_cannot_write_a_missing_key.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It takes two, unless only one is heard.
 
-**Tests.** `one_voter_denies_a_leap_only_if_no_other_is_heard`, and `found/one_corrected_voter_denies_a_true_outage.py`.
+**Tests.** `one_voter_denies_a_leap_only_if_no_other_is_heard`, and `time/one_corrected_voter_denies_a_true_outage.py`.
 
 **Cost.** Members that all start in a leap follow it if, of three voters, one has restarted in it and another is not heard.

@@ -14,7 +14,7 @@ An independent test of [the fix for short leaps](short-leap-of-every-wall-clock.
 - Having a joiner count from the last entry. An idle shard logs nothing, so every join would look like a leap.
 - Always taking the furthest count that is told. Readings are old when they come, so counts that feed each other would run away.
 
-**Tests.** The scenario `rule-5-replica-restarts-during-a-leap`, and `testing/regressions/found/one_restart_during_a_leap_stops_the_shard_for_days.py`.
+**Tests.** The scenario `rule-5-replica-restarts-during-a-leap`, and `testing/regressions/time/one_restart_during_a_leap_stops_the_shard_for_days.py`.
 
 **Cost.** None on a request's path. Two nodes do not steer by each other while one of them denies a leap.
 

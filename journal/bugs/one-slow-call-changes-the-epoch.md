@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The members seal for a hung disk only if the shard can go on without it, or if something has waited for a commit for `hung_after`.
 
-**Tests.** The scenario `only-replicas-checkpoint-hangs`, and `found/one_slow_call_changes_the_epoch_without_end.py`.
+**Tests.** The scenario `only-replicas-checkpoint-hangs`, and `membership/one_slow_call_changes_the_epoch_without_end.py`.
 
 **Cost.** None.

@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** Such a decline takes two requests. Its step counts as reversed, so if the network approves it in our place, only its row posts it. That was [a bug of its own](advice-after-a-partial-approval-of-nothing.md), whose fix has replaced this one.
 
-**Test.** `test_a_partial_approval_of_less_than_the_merchants_minor_unit_is_a_decline`. On real processes: `testing/regressions/found/partial_approval_of_nothing_debits_the_cardholder.py`.
+**Test.** `test_a_partial_approval_of_less_than_the_merchants_minor_unit_is_a_decline`. On real processes: `testing/regressions/purchases/partial_approval_of_nothing_debits_the_cardholder.py`.

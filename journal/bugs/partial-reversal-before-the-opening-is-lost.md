@@ -15,7 +15,7 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 | Let every stored one count | A payment that stood whole under rules 8 would seem to be 300, and its reversal would give back only that. |
 | Answer `nothing_to_reverse` | It needs no mark, but hides a wrong account number, and the documents name `unknown_account`. |
 
-**What remains.** One that was decided before finalizing does not count, even if its payment comes after that. An independent test showed it, and `found/early_partial_reversal_is_lost_across_finalizing.py` is expected to fail.
+**What remains.** One that was decided before finalizing does not count, even if its payment comes after that. An independent test showed it, and `upgrading/early_partial_reversal_is_lost_across_finalizing.py` is expected to fail.
 It could count just when the payment is decided under rules 9. But neither a stored payment nor its record in the feed says which rules decided it, so both would need a mark. That has not been built.
 
 We later went through three ways around the mark, by reading the code, and built none.

@@ -19,5 +19,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** None.
 
-**Test.** One for each in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes, in `testing/regressions/found`: `reversed_capture_is_held_again_by_the_next_event.py`, `refund_that_names_a_hold_ends_it_unseen.py`,
+**Test.** One for each in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes, in `testing/regressions`: `reversed_capture_is_held_again_by_the_next_event.py`, `refund_that_names_a_hold_ends_it_unseen.py`,
 `reverse_leaves_an_events_hold.py` and `gateway_voids_an_issuers_refund_with_a_plain_reversal.py`.

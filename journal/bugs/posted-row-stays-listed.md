@@ -13,6 +13,6 @@ the exception of a true second shipment.
 That also covers a row with a step whose corrected version has been posted.
 
 **Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, `test_a_listed_row_that_another_file_may_have_posted_is_resolved_only_by_one_who_knows_that`, and the scripts
-`found/corrected_file_leaves_may_be_captured_open.py`, `found/posted_reference_stays_listed_on_a_second_card.py` and `found/row_listed_by_two_versions_is_posted_twice.py`.
+`clearing/corrected_file_leaves_may_be_captured_open.py`, `clearing/posted_reference_stays_listed_on_a_second_card.py` and `clearing/row_listed_by_two_versions_is_posted_twice.py`.
 
 **Cost.** The exception of a row without a reference stays listed after a file with other rows has posted its like, and a person must dismiss it. The command has one more byte.

@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** A posting that names a made-up hold, such as a random UUID, is refused. It must name none instead.
 
-**Test.** `a_posting_for_a_hold_from_the_future_is_not_posted_again_by_its_row` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/found/posting_for_a_hold_from_the_future_is_posted_again_by_its_row.py`.
+**Test.** `a_posting_for_a_hold_from_the_future_is_not_posted_again_by_its_row` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/clearing/posting_for_a_hold_from_the_future_is_posted_again_by_its_row.py`.

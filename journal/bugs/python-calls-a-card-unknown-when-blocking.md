@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Fix.** Both compare the key if the card is unknown, and raise `wrong_card_key`. Comparing first would have made every block depend on the fingerprints'
 shards.
 
-**Tests.** `test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serves_meanwhile`, and `found/python_blocks_no_card_with_an_outdated_key.py`.
+**Tests.** `test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serves_meanwhile`, and `cards/python_blocks_no_card_with_an_outdated_key.py`.
 
 **Cost.** One more round trip for an unknown card.

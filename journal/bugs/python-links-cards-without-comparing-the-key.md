@@ -13,7 +13,7 @@ Both let a blocked card pay. Besides, a card's number of 16 digits passed for it
 
 **Rejected.** A new call that takes the key would leave every existing program as it was.
 
-**Test.** `test_another_key_is_refused_everywhere`, `test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serves_meanwhile`, and in `testing/regressions/found/`: `outdated_key_in_python_links_and_misses_cards.py`,
+**Test.** `test_another_key_is_refused_everywhere`, `test_a_change_of_key_keeps_links_blocks_and_purchases_and_the_old_file_serves_meanwhile`, and in `testing/regressions`: `outdated_key_in_python_links_and_misses_cards.py`,
 `cards_linked_from_python_let_a_wrong_key_take_over.py` and `python_takes_a_card_number_for_its_id.py`.
 
 **Cost.** A link takes three round trips, not one.

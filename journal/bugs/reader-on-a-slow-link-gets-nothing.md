@@ -2,7 +2,7 @@
 
 Severity: stall. Status: fixed. Date: 2027-01-09.
 
-**Found by** an independent test of the clients: `testing/regressions/found/reader_on_a_slow_link_never_reads_a_backlog.py`.
+**Found by** an independent test of the clients: `testing/regressions/clients/reader_on_a_slow_link_never_reads_a_backlog.py`.
 
 **How it showed.** Through 400 kB a second, `clockwork feed` wrote none of 70,001 records, and said that no replica served. An archiver reads in the same way.
 

@@ -17,7 +17,7 @@ For a spare that was down during the rebuild, the command is run again.
 **Rejected.** The recruit could leave by itself when the voters have no record. But a real replica that has cleared its state for a new copy looks the same, and would erase its feed.
 
 **Tests.** `a_rebuild_takes_no_risk_for_recruits_that_have_yet_to_copy`, `a_rebuild_frees_the_blank_recruit_of_a_cancelled_split` and `a_blank_recruit_vouches_only_if_its_standbys_folder_has_lasted`.
-The scripts are `found/rebuild_during_a_split_asks_for_a_risk.py` and `found/rebuild_forgets_a_cancelled_splits_number.py`. The model of splits has no standbys. It has always let a recruit with a sound disk and no entry vouch, which is why it missed this.
+The scripts are `splits/rebuild_during_a_split_asks_for_a_risk.py` and `splits/rebuild_forgets_a_cancelled_splits_number.py`. The model of splits has no standbys. It has always let a recruit with a sound disk and no entry vouch, which is why it missed this.
 
 The command was also reported to demand that risk for the intact spares of a child that had just split. Nine runs, which killed every process just before or after the split, did not repeat that.
 

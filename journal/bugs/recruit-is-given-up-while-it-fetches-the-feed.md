@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Fetching the feed is progress too. A joiner's report already says where its newest gap ends. It is gaining while that has moved back within twice the time that a file takes.
 
-**Tests.** The scenario `recruit-is-given-up-while-it-fetches-the-feed`, which fails with the fix taken out, and `found/recruit_is_given_up_while_it_fetches_the_feed.py`.
+**Tests.** The scenario `recruit-is-given-up-while-it-fetches-the-feed`, which fails with the fix taken out, and `membership/recruit_is_given_up_while_it_fetches_the_feed.py`.
 
 **Cost.** A joiner that is really stuck is replaced up to 3 s later, at the default rate of copying.

@@ -21,7 +21,7 @@ Both set a rate. No test has a checkpoint that is large enough to outlast the ad
 **Cost.** The faster copy may make commits late while it lasts.
 
 **What no fix can do.** If the link itself is slower than the load changes the checkpoint, the source needs room, or the load must wait. The shard then delays
-requests, as `copy-outlasts-its-sources-log` shows, and refuses them once its witness is full. In `found/copy_over_a_slow_link_never_ends.py`, which is expected to fail, a spare began seven copies in 45 s. From a source with room, it got in after 35 s.
+requests, as `copy-outlasts-its-sources-log` shows, and refuses them once its witness is full. In `membership/copy_over_a_slow_link_never_ends.py`, which is expected to fail, a spare began seven copies in 45 s. From a source with room, it got in after 35 s.
 
 Take a source whose disk has room for its log, one checkpoint and the next one's new parts, and no more. Say that the load changes B bytes of parts in each lap of the log, which takes T seconds, and that
 the copy moves fewer than B bytes in 2T.

@@ -12,6 +12,6 @@ finished splits too, so a repeat makes new ones.
 
 **Fix.** A command advises a repeat only while all its orders stand. Otherwise it says that a repeat would split again.
 
-**Tests.** `a_command_stops_when_its_split_is_cancelled`, and `found/repeat_of_a_partly_cancelled_split_splits_twice.py`.
+**Tests.** `a_command_stops_when_its_split_is_cancelled`, and `splits/repeat_of_a_partly_cancelled_split_splits_twice.py`.
 
 **Cost.** None.

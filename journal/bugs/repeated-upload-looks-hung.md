@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Each large request begins a step of its own size.
 
-**Tests.** `found/repeated_upload_is_taken_for_a_hung_call.py`. CI skips it, as a busy host can make an archiver silent too.
+**Tests.** `archive/repeated_upload_is_taken_for_a_hung_call.py`. CI skips it, as a busy host can make an archiver silent too.
 
 **Cost.** None.

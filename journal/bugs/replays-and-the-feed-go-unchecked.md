@@ -28,8 +28,8 @@ Records need version 16. The rest works between any two replicas of this release
 
 - We took a match to be enough for the feed. The model found two restarted replicas that replay an entry in the same wrong way, and match it before either has come to its record. A match now counts only once the replica has settled the log up to its epoch's cut.
 - A record got an entry of its own after 100 ms without one. A throttled shard makes entries more seldom than that, so its log filled under a joiner's copy (`copy-outlasts-its-sources-log`). A record now waits for commands that are queued.
-- Only nodes were held to the records. An independent test of this fix restored a backup whose replay declined an approved payment. `backup --verify` and `restore` now refuse it (`found/restore_passes_over_a_replay_that_differs.py`).
-- A replica that differs ended its process. The same test showed that a recruit took its spare's witnesses along, and so stopped a sound shard. On a spare it now raises the alarm of Rule 4 instead (`found/recruit_whose_replay_differs_ends_every_witness.py`).
+- Only nodes were held to the records. An independent test of this fix restored a backup whose replay declined an approved payment. `backup --verify` and `restore` now refuse it (`backup/restore_passes_over_a_replay_that_differs.py`).
+- A replica that differs ended its process. The same test showed that a recruit took its spare's witnesses along, and so stopped a sound shard. On a spare it now raises the alarm of Rule 4 instead (`replays/recruit_whose_replay_differs_ends_every_witness.py`).
 - The simulator's broken ledger first had other settings than its folder, so the folder was refused, and no replay was tried.
 
 **Tests.** The scenarios `rule-4-replay-from-a-witness-differs` and `rule-4-replay-after-a-power-cut-differs`, and `cargo xtask model --only "Rule 4"`, which fails without records.

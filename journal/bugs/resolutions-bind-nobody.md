@@ -11,7 +11,7 @@ Independent tests of clearing and a review of the design found a dozen ways to i
 | After an expiry or a restore, `clear` no longer knew of a resolution. | `purchases/resolved_rows_are_posted_after_archive_expire.py`, `leads/restore_ahead_of_the_archive_posts_a_dismissed_row.py` |
 | A choice stood although it had failed, was a repeat, or reversed nothing. | `purchases/clear_exits_0_after_a_failed_resolution.py`, `purchases/resolve_into_a_used_step_drops_the_row.py`, `purchases/resolved_partial_reversal_leaves_the_hold.py` |
 | `--new` missed an open hold, or left one open, and a capture paid the row again. | `purchases/resolve_new_overlooks_a_plain_hold_that_the_archive_lacks.py`, `leads/resolution_redone_after_a_loss_leaves_an_earlier_hold_open.py` |
-| The feed gave the account a balance of 0. | `found/resolve_writes_a_balance_of_zero_to_the_feed.py` |
+| The feed gave the account a balance of 0. | `clearing/resolve_writes_a_balance_of_zero_to_the_feed.py` |
 
 **Cause.** The ledger kept a hash of the choice on the shard of the exception's key. The money is on the shard of its account, which never looked. So `resolve` was a transaction over two shards and an
 archive, and nothing checked that what it had read still held. Only `clear` heeded a resolution, by what the archive had when the run began.
@@ -27,7 +27,7 @@ A gateway that finds the card by itself does not read the key, and is bound only
 
 **What release 0.3 stored.** No shard can see another's hashes. So finalizing, `clear`, `resolve` and `archive expire` give each such choice to its account's shard, and `clear` and `resolve` also ask for the hash itself. If the
 archive had lost a choice before the upgrade, nothing names its event any more. `clear` still finds it by the row's key, but another sender can post that event until the ledger forgets its ID
-(`found/expired_resolution_of_0_3_binds_only_clear.py`, which is expected to fail).
+(`clearing/expired_resolution_of_0_3_binds_only_clear.py`, which is expected to fail).
 Before finalizing, `resolve` refuses whatever a repeat could undo.
 
 Two ways could close that gap, since only the event leads to its hash, and the hash may be on any shard.

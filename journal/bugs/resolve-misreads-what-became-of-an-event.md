@@ -20,6 +20,6 @@ history, while the list still takes its archived posting for applied.
 
 **Cost.** None.
 
-**Test.** `test_a_row_that_differs_only_in_naming_another_currency_is_listed`, `test_a_row_that_has_only_become_another_exception_is_not_called_applied`, `test_a_reversal_that_finds_nothing_under_its_own_id_is_resolved` and `an_events_own_choice_needs_no_memory`. On real processes, in `testing/regressions/found`:
+**Test.** `test_a_row_that_differs_only_in_naming_another_currency_is_listed`, `test_a_row_that_has_only_become_another_exception_is_not_called_applied`, `test_a_reversal_that_finds_nothing_under_its_own_id_is_resolved` and `an_events_own_choice_needs_no_memory`. On real processes, in `testing/regressions`:
 `resolve_says_applied_of_a_row_that_was_never_posted.py`, `refused_resolve_files_its_reversal_anyway.py`, `full_shard_stops_every_clearing_file.py`,
 `resolve_new_posts_a_captured_row_after_expire.py`, `conflict_in_another_currency_is_never_listed.py` and `split_has_resolve_blame_a_sound_archive.py`.

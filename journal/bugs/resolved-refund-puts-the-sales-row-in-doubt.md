@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A purchase has one direction. A resolved row against the direction of the purchase's record casts no doubt on a row that has a step. A first attempt compared directions only between two rows of one step, which left the same wrong balance if the refund had no step.
 
-**Tests.** `a_resolved_refund_under_a_sales_id_casts_no_doubt_on_the_row_of_the_sales_step` and `found/resolved_refund_makes_a_conflict_of_the_sales_row.py`. `a_row_that_was_posted_elsewhere_casts_doubt_on_another_of_its_step` checks the doubt that must remain.
+**Tests.** `a_resolved_refund_under_a_sales_id_casts_no_doubt_on_the_row_of_the_sales_step` and `clearing/resolved_refund_makes_a_conflict_of_the_sales_row.py`. `a_row_that_was_posted_elsewhere_casts_doubt_on_another_of_its_step` checks the doubt that must remain.
 
 **Cost.** None is known. The change is to rules 9, and only rows meet it.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** `resolve` asks whether another message about the payment could yet be applied. It cannot for a plain hold, which has no messages, or for a `too_old` purchase that the archive lacks. An ID that is over a week ahead is taken to come from no clock, so that its row can still be posted.
 
-**Tests.** `test_a_row_whose_cause_has_passed_is_posted_where_its_advice_meets_it`, `test_a_row_from_a_fast_clock_waits_for_its_own_id_unless_no_clock_can_have_made_that`, and `found/resolve_new_posts_a_row_beside_its_own_advice.py`.
+**Tests.** `test_a_row_whose_cause_has_passed_is_posted_where_its_advice_meets_it`, `test_a_row_from_a_fast_clock_waits_for_its_own_id_unless_no_clock_can_have_made_that`, and `clearing/resolve_new_posts_a_row_beside_its_own_advice.py`.
 
 **Cost.** A row whose ID is up to a week ahead cannot be posted before that time.

@@ -17,6 +17,6 @@ So a replica whose trial has failed now takes the length of the standby's own pa
 
 **What is left.** The `restart` of release 0.3 waits for a standby, so going back beside such a path takes the supervisor. So does a replica whose own path is the bad one, as in 0.3. The simulator gives all processes one MTU, so it never takes a shorter length.
 
-**Tests.** `found/restart_cannot_cure_a_wrong_mtu.py` has its first demands again, but for going back with the old command. `found/mtu_cure_leaves_a_loaded_replica_draining.py` has the load.
+**Tests.** `network/restart_cannot_cure_a_wrong_mtu.py` has its first demands again, but for going back with the old command. `network/mtu_cure_leaves_a_loaded_replica_draining.py` has the load.
 
 **Cost.** Beside a shard without a standby, each node's restart waits for up to 40 s.

@@ -18,7 +18,7 @@ spares, which the earlier fix did not reach. If the source is down, the replica 
 two more changes of epoch, and the shard would still look mended while the witness restarts. Making the joiner wait for the witness would stop payments.
 
 **Tests.** The scenario `restart-during-the-fetch-frees-the-witness`, which fails with the fix taken out, `a_new_disk_is_reported_as_short_until_it_has_the_feed`, and
-`found/restart_during_the_fetch_frees_the_witness_early.py`. Two scenarios need a fetch that is still under way after some seconds, and now have a longer feed.
+`membership/restart_during_the_fetch_frees_the_witness_early.py`. Two scenarios need a fetch that is still under way after some seconds, and now have a longer feed.
 
 **Cost.** A serving replica and its source do up to eight times as much copying at once, for an eighth of the time. Whatever waits for `serving` or for `/readyz` waits
 for the fetch. A second loss during the fetch still takes the older feed, which [no fix can change](second-loss-takes-the-older-feed.md).

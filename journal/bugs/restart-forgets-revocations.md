@@ -15,8 +15,8 @@ Routers and edges had no folder. Their units now give them one, and without syst
 We also thought of having them learn the revocations from the nodes. That needs a new call, and leaves a gap whenever they start before a node.
 
 **Tests.** `a_process_that_starts_beside_an_older_list_has_what_its_earlier_lives_saw`, `test_a_process_that_is_killed_beside_an_older_list_keeps_a_revoked_holder_out` and
-`test_status_and_restart_fail_for_each_process_whose_revocation_list_has_gone_back`. The scripts are `found/killed_node_forgets_revocations_of_a_stale_list.py`, `found/restart_forgets_revocations_of_a_stale_list.py` and
-`found/status_passes_a_node_that_lacks_its_revocations.py`.
+`test_status_and_restart_fail_for_each_process_whose_revocation_list_has_gone_back`. The scripts are `security/killed_node_forgets_revocations_of_a_stale_list.py`, `security/restart_forgets_revocations_of_a_stale_list.py` and
+`operating/status_passes_a_node_that_lacks_its_revocations.py`.
 
 **Cost.** Each process has one more thread, and one more file once anybody is revoked. A restart no longer takes back a mistaken list: that file must be removed too. A process whose folder is new or cannot be written still has only its list to go by,
 as a new host does. So have gateways and tools, which let nobody in.

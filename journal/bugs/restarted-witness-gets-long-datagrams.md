@@ -10,4 +10,4 @@ Severity: stall. Status: open. Date: 2027-01-09.
 
 **Fix.** None was built. The runbook gives every node the lower `mtu`, which avoids it.
 
-**Tests.** `found/restarted_witness_is_sent_long_datagrams_again.py` is expected to fail. CI skips it, as it is a race.
+**Tests.** `network/restarted_witness_is_sent_long_datagrams_again.py` is expected to fail. CI skips it, as it is a race.

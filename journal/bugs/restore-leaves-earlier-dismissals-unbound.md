@@ -20,6 +20,6 @@ Once every shard could keep [an unknown card's dismissal](dismissal-of-an-unknow
 | Have `restore` give every shard all the hashes in the same way | That table goes by purchase, and a hash names none. It takes a second table and a new part of a checkpoint, and each shard would need memory for every choice of `resolve --earlier`, so a backup might no longer fit. |
 | Have a restored shard refuse events from before its backup until the choices are bound | No shard can tell whether another has hashes, so every such restore would wait. One without its archive would wait for good. |
 
-**Tests.** `a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore` and `found/restore_from_0_3_leaves_dismissals_unbound.py`. `found/row_overtakes_the_dismissals_of_a_restored_0_3.py` is expected to fail.
+**Tests.** `a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore` and `clearing/restore_from_0_3_leaves_dismissals_unbound.py`. `clearing/row_overtakes_the_dismissals_of_a_restored_0_3.py` is expected to fail.
 
 **Cost.** By the runbook, payments resume one short run of the archiver later.

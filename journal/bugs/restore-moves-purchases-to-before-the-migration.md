@@ -18,4 +18,4 @@ can have filed its events. So a merged shard keeps the span between its old shar
 
 **Cost.** The purchases of that span become exceptions on every shard, unless they have had events. A checkpoint has one more field.
 
-**Test.** `all_shards_take_the_latest_cut_for_the_time_of_the_upgrade` and `a_purchase_keeps_its_record_when_shards_that_were_migrated_at_different_times_are_merged`. On real processes: `restore_moves_purchases_to_before_the_migration.py` and `restore_after_an_earlier_migration_posts_twice.py` in `testing/regressions/found`.
+**Test.** `all_shards_take_the_latest_cut_for_the_time_of_the_upgrade` and `a_purchase_keeps_its_record_when_shards_that_were_migrated_at_different_times_are_merged`. On real processes: `restore_moves_purchases_to_before_the_migration.py` and `restore_after_an_earlier_migration_posts_twice.py` in `testing/regressions`.

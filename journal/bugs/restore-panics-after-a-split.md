@@ -11,6 +11,6 @@ has none.
 
 **Fix.** A cluster with a child is not new, and is refused as such.
 
-**Tests.** `a_cluster_that_has_been_split_takes_no_restored_configuration`, and `found/restore_panics_after_a_split.py`.
+**Tests.** `a_cluster_that_has_been_split_takes_no_restored_configuration`, and `backup/restore_panics_after_a_split.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It also compares the first cut, which has the backup's digest.
 
-**Tests.** `the_configuration_of_one_backup_is_not_taken_for_that_of_another`, and `found/restore_takes_another_backups_configuration_for_its_own.py`.
+**Tests.** `the_configuration_of_one_backup_is_not_taken_for_that_of_another`, and `backup/restore_takes_another_backups_configuration_for_its_own.py`.
 
 **Cost.** None.

@@ -10,6 +10,6 @@ Severity: lost data. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The exception is gone. A ledger that is older than its feed begins an archive only with `--accept-gap`. Refusing only with `--after-restore` would have missed the systemd unit, which lacks that flag.
 
-**Tests.** `a_restored_cluster_begins_a_new_archive_only_when_told`, and `found/empty_mount_point_after_a_restore_begins_a_second_archive.py`.
+**Tests.** `a_restored_cluster_begins_a_new_archive_only_when_told`, and `archive/empty_mount_point_after_a_restore_begins_a_second_archive.py`.
 
 **Cost.** A restored cluster whose archive is really gone needs `--accept-gap` once.

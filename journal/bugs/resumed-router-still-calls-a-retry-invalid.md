@@ -10,4 +10,4 @@ Severity: wrong answer. Status: open. Date: 2027-01-09.
 
 **Fix.** None was tried.
 
-**Tests.** `found/router_paused_during_finalizing_calls_a_payment_invalid.py` is now expected to fail. CI skips it, as the bug shows in only some runs, so CI no longer guards the earlier fix with it.
+**Tests.** `upgrading/router_paused_during_finalizing_calls_a_payment_invalid.py` is now expected to fail. CI skips it, as the bug shows in only some runs, so CI no longer guards the earlier fix with it.

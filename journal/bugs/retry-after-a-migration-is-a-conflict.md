@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** An ID from the minute after a migration gets its first answer even if it is reused with another currency.
 
-**Test.** `a_retry_from_a_clock_that_was_ahead_at_the_migration_may_name_any_currency` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/found/retry_after_a_migration_is_an_id_conflict.py`.
+**Test.** `a_retry_from_a_clock_that_was_ahead_at_the_migration_may_name_any_currency` in `crates/ledger/tests/ledger/mended_rules.rs`. On real processes: `testing/regressions/upgrading/retry_after_a_migration_is_an_id_conflict.py`.

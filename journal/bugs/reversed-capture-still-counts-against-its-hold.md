@@ -12,4 +12,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** None. A reversal that was decided before finalizing, or one for a hold from before a migration, leaves the amount as it was.
 
-**Test.** `a_reversed_capture_is_no_part_of_its_holds_total`. On real processes: `testing/regressions/found/reversed_capture_still_counts_against_its_hold.py`.
+**Test.** `a_reversed_capture_is_no_part_of_its_holds_total`. On real processes: `testing/regressions/purchases/reversed_capture_still_counts_against_its_hold.py`.

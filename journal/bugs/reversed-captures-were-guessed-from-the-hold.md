@@ -19,5 +19,5 @@ so its sender need not know which rules are in use.
 
 **Cost.** Such a late request is 66 bytes longer. If its sender is of release 0.3 and the hold is not open, the capture is held again as before.
 
-**Test.** `a_reversed_capture_of_all_that_an_advice_has_held_is_not_held_again` and `an_advice_that_found_no_room_is_held_later_and_a_reversed_capture_beside_it_is_not`. On real processes, in `testing/regressions/found`:
+**Test.** `a_reversed_capture_of_all_that_an_advice_has_held_is_not_held_again` and `an_advice_that_found_no_room_is_held_later_and_a_reversed_capture_beside_it_is_not`. On real processes, in `testing/regressions`:
 `advice_without_room_is_never_held.py` and `reversed_capture_of_an_advised_hold_is_held_again.py`.

@@ -12,7 +12,7 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 A second independent test paused a router instead. Its gateways' threads woke before the core had raised the doubt, so they now also doubt the version while the core is silent.
 Always answering `unavailable` would be simpler, but `clear` and `resolve` tell by `invalid` that an upgrade is not finalized.
 
-**Tests.** `a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyond_doubt`, `found/router_that_missed_finalizing_calls_a_payment_invalid.py` and `found/router_paused_during_finalizing_calls_a_payment_invalid.py`.
+**Tests.** `a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyond_doubt`, `upgrading/router_that_missed_finalizing_calls_a_payment_invalid.py` and `upgrading/router_paused_during_finalizing_calls_a_payment_invalid.py`.
 
 **Cost.** Finalizing takes 4 s longer while a router is down. A router can still be misled by an idle spare that was cut off with it, until that one hears from the voters.
 That is by reading. In five runs with both on one machine that was cut off, no retry got `invalid`.

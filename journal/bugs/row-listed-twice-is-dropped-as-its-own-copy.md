@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A run fails, and names the exception, while a resolved row is open under another of its keys. Listing the row once would be better, but an exception has neither its row's former digest nor its card's other IDs, and two rows that merely look alike may be two payments.
 
-**Tests.** `test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open` and `found/row_listed_across_finalizing_is_dropped_as_its_own_copy.py`.
+**Tests.** `test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open` and `clearing/row_listed_across_finalizing_is_dropped_as_its_own_copy.py`.
 
 **Cost.** `clear` reads the archive's exceptions once more, and keeps their keys. The row's line in the report still says `resolved`.

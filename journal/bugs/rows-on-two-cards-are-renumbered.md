@@ -12,6 +12,6 @@ numbers but not the file's name, so one row took the identity of another.
 
 **Fix.** [A row's identity comes from its file alone](../decisions/rows-without-a-step.md). Links have no part in it. Where only their cards tell two rows apart, the cards are part of the name, so correcting one renames the hold's rows, and they are left to a person.
 
-**Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, and the scripts `found/corrected_card_posts_its_neighbour_twice.py` and `found/linking_cards_credits_a_dismissed_refund.py`.
+**Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, and the scripts `clearing/corrected_card_posts_its_neighbour_twice.py` and `clearing/linking_cards_credits_a_dismissed_refund.py`.
 
 **Cost.** After such a correction the row that was posted is `id_conflict`, where release 0.3 said `done_before`. Before finalizing, rows have that release's digests, and equal ones are still counted by account.

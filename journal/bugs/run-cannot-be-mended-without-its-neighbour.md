@@ -22,7 +22,7 @@ commits have the tracks from before the run, but only the last 32 are kept.
 
 **Tests.** `an_unpublished_run_is_written_again_although_the_file_before_it_has_been_taken_away`, `a_damaged_run_of_0_3_is_written_again_without_its_neighbour`,
 `no_flipped_bit_gives_a_run_other_slots_than_it_had` and `nothing_is_published_twice_or_dropped_although_a_run_and_its_neighbour_are_both_gone`. On real processes,
-`found/file_that_was_taken_away_keeps_a_run_from_being_mended.py` and `found/run_of_0_3_is_not_mended_without_its_neighbour.py`.
+`archive/file_that_was_taken_away_keeps_a_run_from_being_mended.py` and `archive/run_of_0_3_is_not_mended_without_its_neighbour.py`.
 
 **Cost.** About 40 bytes of the manifest for each shard of each unpublished run, up to about 1 MB, and one more pass over a run's changes as it is written. Mending a
 run of 0.3 reads its part of the feed up to three times.

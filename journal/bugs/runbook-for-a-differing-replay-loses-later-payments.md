@@ -13,6 +13,6 @@ The comparison of the two folders failed too, as the serving one's checkpoint ha
 **Fix.** The runbook gives up no folder that has answers. The trusted replica joins the running shard, and the other is emptied only once it serves, which it cannot do without every answer. If it has lost its place, the serving replicas stay, and the operator corrects the accounts.
 No loss is accepted while any replica serves. The stopped folder is compared with the archive.
 
-**Tests.** `a_replica_whose_replay_is_trusted_takes_over_with_every_later_payment`, and `found/runbook_for_a_differing_replay_loses_every_later_payment.py`. Both follow the new steps. The program has not changed, so neither fails on the earlier one.
+**Tests.** `a_replica_whose_replay_is_trusted_takes_over_with_every_later_payment`, and `replays/runbook_for_a_differing_replay_loses_every_later_payment.py`. Both follow the new steps. The program has not changed, so neither fails on the earlier one.
 
 **Cost.** A wrong balance that has reached a replacement is corrected by a person, and not by the replay.

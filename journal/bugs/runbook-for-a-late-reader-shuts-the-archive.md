@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** The step has `--without-archive`, and the error says to give that whenever the old cluster goes on.
 
-**Tests.** `found/runbook_for_a_late_reader_shuts_the_live_archive.py`, which takes the option from the runbook's text.
+**Tests.** `archive/runbook_for_a_late_reader_shuts_the_live_archive.py`, which takes the option from the runbook's text.
 
 **Cost.** None.

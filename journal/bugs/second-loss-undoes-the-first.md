@@ -10,6 +10,6 @@ An independent test of the operator's tools found it. A loss undid a payment of 
 
 **Rejected.** Refusing every folder that is older than the listed cuts. It may be the last sound copy.
 
-**Tests.** `a_folder_that_a_loss_gave_up_stays_forked_however_many_epochs_follow`, and `testing/regressions/found/second_accepted_loss_brings_back_the_first_ones_payments.py`.
+**Tests.** `a_folder_that_a_loss_gave_up_stays_forked_however_many_epochs_follow`, and `testing/regressions/membership/second_accepted_loss_brings_back_the_first_ones_payments.py`.
 
 **Cost.** A configuration grows by about 60 bytes for each loss that an operator accepts. Of the losses that left its list before finalizing, only the first is known.

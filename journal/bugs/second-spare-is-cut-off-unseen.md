@@ -12,6 +12,6 @@ Severity: false all-clear. Status: fixed. Date: 2027-01-09.
 
 **What is left.** `ClockworkNoSpareLeft` fires only for the last spare, as documented. No trial covers the path between two spares, and it takes two more failures for that to matter.
 
-**Tests.** `found/one_of_two_spares_is_cut_off_unseen.py`.
+**Tests.** `operating/one_of_two_spares_is_cut_off_unseen.py`.
 
 **Cost.** None.

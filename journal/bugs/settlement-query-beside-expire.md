@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Fix.** The query notes the names, sizes and times of the files before its checks, and shows its sums only if those are the same afterward. Reading `_coverage.json`
 again would have missed a repair, and an expiry by release 0.3. The checks are now statements of their own, so their errors also come in a fixed order.
 
-**Tests.** `test_the_query_fails_if_a_file_is_replaced_while_it_runs`, and `found/settlement_query_beside_expire_gives_a_short_sum.py`.
+**Tests.** `test_the_query_fails_if_a_file_is_replaced_while_it_runs`, and `settlement/settlement_query_beside_expire_gives_a_short_sum.py`.
 
 **Cost.** The query asks for the size and time of each file twice more.

@@ -13,6 +13,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** One rule now covers plain requests and events: a message that takes something back names no merchant, and a declined one ranks last. The fix removes a condition and adds one.
 
-**Tests.** `found/settlement_query_takes_the_merchant_of_a_holds_partial_reversal.py` and `found/settlement_query_loses_the_merchant_of_a_declined_payment.py`.
+**Tests.** `settlement/settlement_query_takes_the_merchant_of_a_holds_partial_reversal.py` and `settlement/settlement_query_loses_the_merchant_of_a_declined_payment.py`.
 
 **Cost.** None.

@@ -12,6 +12,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 We first put that condition in a `WHERE`, and then in a `LIMIT`. For an empty table neither raised its error, so a failure looked like a day without sales. It is now a branch of a union.
 
-**Tests.** `found/settlement_query_shows_sums_after_an_error.py` goes on after errors, with eight kinds of trouble.
+**Tests.** `settlement/settlement_query_shows_sums_after_an_error.py` goes on after errors, with eight kinds of trouble.
 
 **Cost.** The query has five more lines.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Those reversals no longer count toward the currency. The opening alone would not do, as it may have expired.
 
-**Tests.** `test_payments_that_name_no_currency_are_in_that_of_their_account`, and `found/settlement_query_takes_a_reversals_currency.py`.
+**Tests.** `test_payments_that_name_no_currency_are_in_that_of_their_account`, and `settlement/settlement_query_takes_a_reversals_currency.py`.
 
 **Cost.** None.

@@ -11,6 +11,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Fix.** No reversal names the merchant. A message that was declined or has no amount does so only if no other names one. Changes of one slot go by their places.
 We read the other columns again. The currency and the test for a purchase that is cut off use all changes, and the changes of one ID name at most one hold.
 
-**Tests.** `test_no_reversal_or_decline_takes_a_sale_from_its_merchant` tries every order. `found/settlement_query_takes_a_reversals_merchant.py` is the first case.
+**Tests.** `test_no_reversal_or_decline_takes_a_sale_from_its_merchant` tries every order. `settlement/settlement_query_takes_a_reversals_merchant.py` is the first case.
 
 **Cost.** The query needs the column `class`, which older files lack, so it now reads every file's schema first.

@@ -37,7 +37,7 @@ The first version lacked the last of those, and seed 29 of `long-outage` stalled
 - Letting one voter deny. One clock that is set right would then delay every cold start in the next 5 minutes.
 - Letting voters that have run for 5 minutes bear a time out. It was built, and its scenario passed without it: a standby that had heard those voters before counts by them already.
 
-**Tests.** The scenario `rule-5-every-node-restarts-during-a-leap`, the model `leaps.rs`, and `found/members_that_start_during_a_leap_follow_it.py`.
+**Tests.** The scenario `rule-5-every-node-restarts-during-a-leap`, the model `leaps.rs`, and `time/members_that_start_during_a_leap_follow_it.py`.
 
 **Cost.** A cold start within 5 minutes of a true step of most voters' clocks waits for the rest of that time, or for `recover accept-time`.
 

@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Fix.** If the cluster spans sites, a node counts sites. A site misses it only if no machine there hears it, and being heard in its own site does not speak for it.
 
-**Tests.** The scenario `black-hole-at-a-site` fails with `BlameCountsEveryMachine` planted. Our first two versions of it sent long frames before the crash, and did not always fail that way. `found/site_behind_a_wrong_mtu_stops_the_shard.py` is the first case, and also holds with `--replica-site`.
+**Tests.** The scenario `black-hole-at-a-site` fails with `BlameCountsEveryMachine` planted. Our first two versions of it sent long frames before the crash, and did not always fail that way. `network/site_behind_a_wrong_mtu_stops_the_shard.py` is the first case, and also holds with `--replica-site`.
 
 **Cost.** None. While only two sites are up, neither can tell whose link is bad.

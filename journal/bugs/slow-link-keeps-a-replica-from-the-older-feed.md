@@ -15,7 +15,7 @@ A joiner still leaves its first source of a checkpoint or of the log by the old 
 
 **Left as they are.** Calls to the voters and to a node's admin port, and an edge's requests, keep their limits on the whole call. Their messages are short, and their callers must fail over or give up.
 
-**Tests.** `found/slow_link_keeps_a_replica_from_the_older_feed.py`, `a_file_is_awaited_for_as_long_as_it_keeps_coming` and `only_the_first_source_is_left_while_its_reply_keeps_coming`.
+**Tests.** `membership/slow_link_keeps_a_replica_from_the_older_feed.py`, `a_file_is_awaited_for_as_long_as_it_keeps_coming` and `only_the_first_source_is_left_while_its_reply_keeps_coming`.
 
 **Cost.** A joiner stays with a second source that is slow but steady. A call that it has given up still runs to its end, so a node may have 15 streams to one source, where it had 7.
 A recruit that falls behind the log while one file takes longer than `replace_after` is still given up.

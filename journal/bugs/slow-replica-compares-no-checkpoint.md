@@ -14,6 +14,6 @@ Our first version kept the digest only within its epoch. Naming the recruit begi
 
 **What is left.** [The wait has two more gaps.](hand-over-waits-for-the-wrong-checkpoint.md)
 
-**Tests.** `found/hand_over_passes_a_checkpoint_that_is_two_behind.py`. No model covers the comparison of checkpoints; 100 seeds of the profile `divergence` pass.
+**Tests.** `replays/hand_over_passes_a_checkpoint_that_is_two_behind.py`. No model covers the comparison of checkpoints; 100 seeds of the profile `divergence` pass.
 
 **Cost.** None.

@@ -11,4 +11,4 @@ Severity: false all-clear, then a stall. Status: open. Date: 2027-01-09.
 **What was tried.** We had each replica call its standbys too, in `follow_path`, and demanded that in `has_working_path_to`. The script then held. But the calls shift every simulated run that has a spare, and four of the first 403 scenarios failed:
 `backlog-looks-slow`, `failover-takes-a-few-slots`, `sites-2-ms-apart-fail-in-turn` and `restarted-member-forgets-who-has-the-feed` (seed 3: a spare says that it lacks no feed). We did not find out whether they had only lost their stages, and took the change out.
 
-**Tests.** `found/standby_with_a_closed_transfer_port_counts_as_ready.py` is expected to fail.
+**Tests.** `operating/standby_with_a_closed_transfer_port_counts_as_ready.py` is expected to fail.

@@ -10,7 +10,7 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 
 **Fix.** `status` asks whether its replica is a member, and a silent replica reports no such reason. The runbook of the alert points to the right steps too.
 
-**Tests.** `status_names_the_differing_replay_of_a_spare_that_is_also_the_witness`, and `found/status_says_a_serving_shards_replicas_disagree.py`.
+**Tests.** `status_names_the_differing_replay_of_a_spare_that_is_also_the_witness`, and `operating/status_says_a_serving_shards_replicas_disagree.py`.
 
 **Cost.** None.
 

@@ -11,6 +11,6 @@ So a further step of as little as 0.5 s can do what took 3 s before. We had weig
 
 **Fix.** None was tried. The earlier fix stays, as it ended a wrong order after one ordinary step, and this is a delay after two.
 
-**Tests.** The scenario `rule-5-two-steps-back-add-up` and `found/two_small_steps_back_add_up_and_stop_every_shard.py` are expected to fail. The scenario passes without its second step.
+**Tests.** The scenario `rule-5-two-steps-back-add-up` and `time/two_small_steps_back_add_up_and_stop_every_shard.py` are expected to fail. The scenario passes without its second step.
 
 **Cost.** None.

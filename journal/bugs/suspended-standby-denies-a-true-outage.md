@@ -12,7 +12,7 @@ the code that lasted five minutes, or until `recover accept-time`. Release 0.3 s
 **Fix.** Linux adds a suspension to `CLOCK_BOOTTIME` when it adds it to the wall clock, and no time server can step that clock. Nodes and voters now count by it. That also ends the wait of a `dev` cluster on a laptop that slept.
 And a node takes no count that its log shows to be wrong.
 
-**Tests.** The scenarios `rule-5-standby-sleeps-through-an-outage` and `rule-5-log-overrules-a-suspended-standby`, and `found/suspended_standby_denies_a_true_outage.py`. No real host was suspended: that script slows the monotonic clock by a fault, which leaves `CLOCK_BOOTTIME` alone.
+**Tests.** The scenarios `rule-5-standby-sleeps-through-an-outage` and `rule-5-log-overrules-a-suspended-standby`, and `time/suspended_standby_denies_a_true_outage.py`. No real host was suspended: that script slows the monotonic clock by a fault, which leaves `CLOCK_BOOTTIME` alone.
 
 **Cost.** The core thread reads one more clock whenever it reads the time, without a system call.
 

@@ -13,4 +13,4 @@ Severity: wrong money. Status: open. Date: 2027-01-09.
 
 **Fix.** None was built. The first case may need only a rival of the same step in `has_newer_rival`. The second needs the ledger to know which versions the person has seen. Undoing the fix would bring back a double posting that takes only one corrected row.
 
-**Tests.** `found/two_doubted_versions_of_a_stepped_row_are_both_posted.py` and `found/row_that_only_a_dismissal_doubts_is_posted_beside_its_correction.py` are expected to fail.
+**Tests.** `clearing/two_doubted_versions_of_a_stepped_row_are_both_posted.py` and `clearing/row_that_only_a_dismissal_doubts_is_posted_beside_its_correction.py` are expected to fail.

@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** It shows field 6 with field 51 if both can be read, and otherwise field 4 with field 49. A refund's processing code makes it a refund.
 
-**Tests.** `an_unreadable_advice_is_shown_with_its_amounts_own_currency_and_its_direction`, and `found/unreadable_advices_are_summed_wrongly.py`.
+**Tests.** `an_unreadable_advice_is_shown_with_its_amounts_own_currency_and_its_direction`, and `purchases/unreadable_advices_are_summed_wrongly.py`.
 
 **Cost.** Exceptions that were recorded before stay as they are, and a repeat of one is listed beside it.

@@ -13,6 +13,6 @@ took the new list for sound, as a newer one may leave out what has expired.
 **Fix.** `upgrade --finalize` writes the copy and the mark if it has the authority's folder. The built-in authority's lists only grow, so a process now reports
 any that lacks a serial, however new it is, and names that serial.
 
-**Tests.** `an_earlier_releases_revocations_are_guarded_and_until_then_their_loss_is_reported`, and `found/upgraded_cluster_forgets_its_revocations.py`.
+**Tests.** `an_earlier_releases_revocations_are_guarded_and_until_then_their_loss_is_reported`, and `upgrading/upgraded_cluster_forgets_its_revocations.py`.
 
 **Cost.** One step in the upgrade, for a cluster that has revoked anybody.

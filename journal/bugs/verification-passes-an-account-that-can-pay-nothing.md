@@ -14,4 +14,4 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Cost.** A card whose account has nothing available now fails its verification, with `51`.
 
-**Test.** `a_verification_is_declined_if_every_payment_would_be`. On real processes: `testing/regressions/found/verification_passes_an_account_that_can_pay_nothing.py`.
+**Test.** `a_verification_is_declined_if_every_payment_would_be`. On real processes: `testing/regressions/purchases/verification_passes_an_account_that_can_pay_nothing.py`.

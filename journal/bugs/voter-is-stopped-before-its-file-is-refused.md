@@ -12,6 +12,6 @@ and the removals had the same fault.
 
 **Fix.** Each command that will change the cluster file first makes sure that it could, as it takes the file's lock.
 
-**Tests.** `found/voter_is_stopped_before_its_file_is_refused.py`, which needs two users.
+**Tests.** `membership/voter_is_stopped_before_its_file_is_refused.py`, which needs two users.
 
 **Cost.** None.

@@ -13,7 +13,7 @@ which has a length but no pages. The text has two halves that are used in turn, 
 
 A voter that fails to leave a receipt now also removes the old stamp. Before, a copy that was written over the emptied file would have made it valid again.
 
-**Tests.** `found/voter_leaves_no_receipt_in_full_memory.py` failed before. It used to wait for the receipts to be emptied, and now waits until each is emptied or replaced.
+**Tests.** `membership/voter_leaves_no_receipt_in_full_memory.py` failed before. It used to wait for the receipts to be emptied, and now waits until each is emptied or replaced.
 The tests of copies cover both files, and `a_stamp_that_was_kept_by_a_link_makes_no_heir` is new.
 
 **Cost.** Each voter keeps 32 KiB of memory. One that finds `/dev/shm` full at its first start after a reboot has no receipt until there is room once. Nor has one whose `/dev/shm` is out of inodes.

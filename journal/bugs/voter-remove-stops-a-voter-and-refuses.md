@@ -10,6 +10,6 @@ Severity: needless outage of a voter. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A removal lowers f to that of the cluster file, in the record that drops the seat. It is a single act of the operator's, so two files cannot take turns.
 
-**Tests.** `the_voters_of_a_removed_replica_set_can_be_removed_without_a_restart`, and `found/voter_remove_stops_a_voter_and_then_refuses.py`. The voters' model has such a removal beside a swap and an old disk.
+**Tests.** `the_voters_of_a_removed_replica_set_can_be_removed_without_a_restart`, and `membership/voter_remove_stops_a_voter_and_then_refuses.py`. The voters' model has such a removal beside a swap and an old disk.
 
 **Cost.** None.

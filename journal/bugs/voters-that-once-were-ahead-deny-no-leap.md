@@ -10,6 +10,6 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Fix.** A voter counts afresh once its wall clock is before the start of its count, or has been far behind the count for 5 minutes. The model excuses a voter only until the clocks are right.
 
-**Tests.** `a_voter_that_started_ahead_and_was_set_right_denies_the_next_leap`, and `found/voters_that_once_were_ahead_deny_no_leap.py`.
+**Tests.** `a_voter_that_started_ahead_and_was_set_right_denies_the_next_leap`, and `time/voters_that_once_were_ahead_deny_no_leap.py`.
 
 **Cost.** If most voters' clocks go back that far and are then set right, a cold start within 5 minutes waits, unless the log shows that they were behind.

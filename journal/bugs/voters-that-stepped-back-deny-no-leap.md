@@ -15,6 +15,6 @@ If a node's log refutes the first, the node takes the earliest of the others tha
 
 **Rejected.** Letting a refuted count deny the leap anyway. Hosts that all boot with old clocks, and are then set right, would wait 5 minutes after every power cut.
 
-**Tests.** `found/voters_that_stepped_back_deny_no_leap.py`. The model `leaps.rs` now also sets the clocks back.
+**Tests.** `time/voters_that_stepped_back_deny_no_leap.py`. The model `leaps.rs` now also sets the clocks back.
 
 **Cost.** None on a request's path. If a clock shows more than four different times before any leap has lasted, the voter forgets the later ones.

@@ -8,8 +8,8 @@ Severity: tests. Status: fixed, but for what the last column names. Date: 2027-0
 | --- | --- | --- |
 | The `calm` profile no longer paused a node for longer than `suspect_after`. | It ends with three pauses of up to `crash_after`, beside the same skew and losses, which must cost no request. | Such a pause may evict, by [the quick failover](../decisions/fast-failover.md). |
 | `power_cuts_lose_nothing.py` sorted away the archive's order, and stopped before `clear`. | Each shard's rows must be in order across the files. The clearing file has life-cycle IDs, so the cuts reach `clear`, `import` and `move`. No command may now leave a name unsynced. | Files of different shards overlap, since each shard has its own progress. |
-| The audit's ISO 8583 traffic lost its increments, reductions and captures, its card key and its archive. | `found/iso_purchases_outlast_faults.py` has all of them under kills, and repeats each message through either edge. | It has fewer kinds of fault than the audit. A message is now a purchase's event, so no plain request is its retry. A file that is taken away just after an archiver's kill may still come again with the same bytes, as the manual says. |
-| No test cleared a file after the restore of skewed shards. | `found/clear_after_restore_with_skewed_shards.py`. It also demands that the backup and the second run succeed. | It has 16,000 rows and not 102,400, as the batches' markers that needed so many are gone. |
+| The audit's ISO 8583 traffic lost its increments, reductions and captures, its card key and its archive. | `edge/iso_purchases_outlast_faults.py` has all of them under kills, and repeats each message through either edge. | It has fewer kinds of fault than the audit. A message is now a purchase's event, so no plain request is its retry. A file that is taken away just after an archiver's kill may still come again with the same bytes, as the manual says. |
+| No test cleared a file after the restore of skewed shards. | `backup/clear_after_restore_with_skewed_shards.py`. It also demands that the backup and the second run succeed. | It has 16,000 rows and not 102,400, as the batches' markers that needed so many are gone. |
 | `lone_survivor_needs_a_second_clock` would pass by the lease alone. | The simulator's `second-clock` profile sets the voters' clocks back while they renew the lease. `the_limit_takes_most_machines_and_at_least_two` checks the rule itself. | On real processes, a lone survivor that lacks the voters lacks [its lease](../decisions/leases.md) too. |
 | `pause_40_ms_refuses_nothing` would pass without the quick failover. | `short-pause-costs-little` must fail with `NoQuickFailover` planted. | On a real host no pause of 40 ms is sure to evict, as the limit follows the jitter. |
 | Two scenarios were pinned to `--crash-after 50`. | `interim-epoch-checkpoints-at-the-default-timing` and `full-witness-without-room-at-the-default-timing` each catch the same planted bug. | The first needs the pinned one's break in the traffic, and the second a pause of 5 ms. With the old traffic, or with 6 ms, the planted bugs passed. |

@@ -11,6 +11,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 **Fix.** That exception is gone, and it uses the nodes' `Place::copies`.
 
 **Tests.** `beside_a_dead_voter_one_that_only_the_operator_misses_is_not_removed` and `a_witness_may_leave_only_for_a_standby_apart_from_the_replica`. The scripts are
-`found/voter_remove_takes_a_sound_voter_that_the_operator_misses.py` and `found/drain_counts_a_standby_in_the_replicas_own_site.py`.
+`membership/voter_remove_takes_a_sound_voter_that_the_operator_misses.py` and `operating/drain_counts_a_standby_in_the_replicas_own_site.py`.
 
 **Cost.** Beside a dead voter, one that is stuck joining must be stopped before it can be removed.

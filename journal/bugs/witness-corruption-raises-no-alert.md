@@ -10,6 +10,6 @@ Severity: missing alert. Status: fixed. Date: 2027-01-09.
 
 **Fix.** Every process with a disk has the metric, which adds up its replica and its witnesses.
 
-**Tests.** `found/corruption_on_a_witness_raises_no_alert.py`.
+**Tests.** `replays/corruption_on_a_witness_raises_no_alert.py`.
 
 **Cost.** None.

@@ -494,7 +494,7 @@ fn a_repeated_run_keeps_to_the_currency_with_which_the_first_folder_was_switched
     }
 }
 
-/// The sample is the cluster of `testing/regressions/found/migration_brings_a_lost_payment_back_into_the_feed.py`, before `migrate`.
+/// The sample is the cluster of `testing/regressions/upgrading/migration_brings_a_lost_payment_back_into_the_feed.py`, before `migrate`.
 #[test]
 fn a_folder_that_was_given_up_many_epochs_ago_brings_no_lost_payment_into_the_feed() {
     let sample = Sample::new("old-loss");

@@ -1,12 +1,10 @@
-"""A hand-over still replaces the sound replica with a copy of the faulty one, if the fault is only in the later of two checkpoints (CHG-11, CHG-3, CORE-2).
-f40f16ef is too narrow.
+"""A hand-over still replaces the sound replica with a copy of the faulty one, once that is more than one checkpoint ahead (CHG-11, CHG-3, CORE-2).
 
-Steps: those of found/hand_over_passes_a_checkpoint_that_is_two_behind.py, but the bit flips between the first and the second checkpoint of r0s0.
+Steps: those of replays/hand_over_copies_a_checkpoint_that_was_never_compared.py, but the payments go on until r0s0 has published two checkpoints.
 Expected: the replicas disagree, or the balance is right.
-Came: the hand-over waits for the first checkpoint, which agrees. The spare has copied the second. r1s0 erases its folder, and a payment that the account cannot cover is approved.
-Cause: `wait_until_compared` (crates/clockwork/src/commands/change/successor.rs:105) waits for whatever the leaving node is writing at its first look, and not for a
-checkpoint at or past the one that the successor copied. Release 0.3 never waits.
---control: the bit flips before the first. It needs the right to write to the memory of its own child.
+Came: the hand-over does not wait, r1s0 erases its folder, `wait` passes, and a payment that the account cannot cover is approved.
+Cause: `wait_until_compared` (crates/clockwork/src/commands/change/successor.rs:105) waits only while a peer's newest checkpoint is exactly the one being written.
+Release 0.3 never waits. --control: only one checkpoint. It needs the right to write to the memory of its own child.
 """
 
 import re
@@ -22,13 +20,11 @@ file = Path(w.dir, "m2/cluster.toml")
 file.write_text('checkpoint_bytes_per_s = "32KiB"\n' + re.sub(r"(?m)^checkpoint_bytes_per_s.*\n", "", file.read_text()))
 w.run("restart", "r1s0")
 w.open(1, BALANCE + 1), w.pay(1, 1), w.open(2, 10**6)
+flip(w.proc("r0s0").pid, BALANCE, BALANCE | 1 << 26)
 published = lambda n: w.log(n).count("checkpoint at slot")
-for count in (1, 2):
-    if count == (1 if CONTROL else 2):
-        flip(w.proc("r0s0").pid, BALANCE, BALANCE | 1 << 26)
-    while published("r0s0") < count:
-        w.wire("r0s0", 10).many([(1, new_id(), 2, 1) for _ in range(500)])
-        time.sleep(0.02)
+while published("r0s0") < (1 if CONTROL else 2):
+    w.wire("r0s0", 10).many([(1, new_id(), 2, 1) for _ in range(500)])
+    time.sleep(0.02)
 w.say("published:", published("r0s0"), published("r1s0"), "members:", w.shard()["members"])
 if w.run("drain", "r1s0", "--hand-over", "--seconds", 60).returncode:
     is_told = "disagree" in w.cli("status").stdout
