@@ -76,6 +76,7 @@ fn changes(slot: u64, shape: Shape) -> impl Iterator<Item = Change> {
         Change {
             position: Position::new(Slot(FIRST_SLOT + slot), shard, ReplicaId(0), index as u32).into(),
             time: UnixTime((FIRST_SLOT + slot) * 1_000_000),
+            wall: UnixTime((FIRST_SLOT + slot) * 1_000_000),
             account,
             id,
             kind: Kind::EVENT,

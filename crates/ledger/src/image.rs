@@ -1,7 +1,9 @@
 //! What a snapshot gives out.
 
 use serde::{Deserialize, Serialize};
-use types::{Budgets, Digest, Epoch, Lineage, Point, Scope};
+use types::{Budgets, Digest, Epoch, Lineage, Point, Scope, Slot};
+
+use crate::Calendar;
 
 /// One step of a snapshot.
 #[derive(Debug)]
@@ -75,6 +77,11 @@ impl Image {
             scope: None,
         }
     }
+
+    /// The one with which the next entry [goes on](Calendar::after).
+    pub fn calendar(&self) -> Option<Calendar> {
+        self.totals.calendar.or((self.applied.slot == Slot(0)).then_some(Calendar::BLANK))
+    }
 }
 
 /// The state that is not in any part, and the sizes that a loader should prepare for.
@@ -93,6 +100,9 @@ pub struct Totals {
     /// How much earlier that was on the first of the shards that a restore has merged. It is 0 before version 16.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub upgrade_span_millis: u64,
+    /// There is none before version 17.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calendar: Option<Calendar>,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -110,6 +120,7 @@ impl Totals {
             upgraded_millis,
             effort_spent,
             upgrade_span_millis,
+            calendar,
         } = *self;
         let totals =
             [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
@@ -118,6 +129,7 @@ impl Totals {
             .then(totals.map(u64::to_le_bytes).as_flattened())
             .then(sums.map(u64::to_le_bytes).as_flattened());
         let digest = if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) };
+        let digest = calendar.map_or(digest, |it| it.add_to(digest));
         if upgrade_span_millis == 0 { digest } else { digest.then(&upgrade_span_millis.to_le_bytes()) }
     }
 }

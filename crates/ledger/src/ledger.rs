@@ -2,12 +2,14 @@
 
 use std::collections::{BTreeSet, VecDeque};
 use std::fmt;
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
+use types::feed::BlockHeader;
 use types::planted::Bug;
 use types::{
     AccountId, Budgets, Decided, Digest, Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Request, Requests,
-    Scope, Settings, ShardId, Slot,
+    Scope, Settings, ShardId, Slot, UnixTime,
 };
 
 use crate::batch::Batch;
@@ -18,7 +20,7 @@ use crate::region::BATCH;
 use crate::rules::State;
 use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
-use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
+use crate::{Calendar, Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
 /// A snapshot takes about 9 bytes for an account. With this much in commands between two snapshots, that comes to 3 bytes for
 /// each, and a restart replays under three for an account. An annex is charged about four times what it writes.
@@ -47,6 +49,12 @@ pub struct Stats {
     pub id_bytes: u64,
     /// IDs made before this Unix millisecond are too old.
     pub horizon_millis: u64,
+    /// See [`Ledger::calendar`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub calendar: Option<Calendar>,
+    /// See [`Ledger::holes`].
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub holes: Vec<Range<u64>>,
 }
 
 /// Where a ledger stands after an entry.
@@ -129,6 +137,7 @@ impl Ledger {
         state.upgraded_millis = image.totals.upgraded_millis;
         *state.effort_spent = image.totals.effort_spent;
         state.upgrade_span_millis = image.totals.upgrade_span_millis;
+        *state.calendar = image.totals.calendar;
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -274,6 +283,20 @@ impl Ledger {
         self.state.hash_key
     }
 
+    /// As of the newest entry, committed or not. There is none while the log's slots tell the time, as they do before rules 10.
+    pub fn calendar(&self) -> Option<Calendar> {
+        *self.state.calendar
+    }
+
+    /// The Unix milliseconds past the horizon whose IDs are forgotten too, in order.
+    pub fn holes(&self) -> Vec<Range<u64>> {
+        Vec::new()
+    }
+
+    fn time_of(&self, newest: &Entry) -> UnixTime {
+        self.calendar().map_or(newest.slot_time, |it| it.time)
+    }
+
     /// How many entries are applied speculatively.
     pub fn speculative(&self) -> usize {
         self.speculative.len()
@@ -394,7 +417,11 @@ impl Ledger {
         }
         self.state.lineage = self.newest().lineage_with(entry);
         self.state.rules = entry.rules;
-        self.state.begin_entry(entry.time.millis());
+        let before = self.calendar().or((self.newest().point.slot == Slot(0)).then_some(Calendar::BLANK));
+        *self.state.calendar = Calendar::after(before, entry);
+        let now = self.time_of(entry);
+        self.state.latest_millis = self.calendar().map_or(now, |it| it.latest()).millis();
+        self.state.begin_entry(now.millis());
         let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);
         self.unfinished = Some(Progress {
             slot,
@@ -416,17 +443,13 @@ impl Ledger {
         mut has_time: impl FnMut() -> bool,
         mut results: impl FnMut(ReplicaId, &[u8]),
     ) -> Option<Reached> {
+        let now_millis = self.time_of(entry).millis();
         let mut frames = entry.frames().skip(progress.frames_done).peekable();
         while let Some(&(sequencer, commands)) = frames.peek() {
             let mut requests = Requests::new(&commands[progress.bytes_done..]);
             let framed = Framed { slot: progress.slot, sequencer, index: progress.commands_done };
-            progress.commands_done += self.batch.apply(
-                &mut self.state,
-                &mut requests,
-                framed,
-                entry.time.millis(),
-                &mut progress.results,
-            );
+            progress.commands_done +=
+                self.batch.apply(&mut self.state, &mut requests, framed, now_millis, &mut progress.results);
             progress.bytes_done = commands.len() - requests.rest().len();
             if requests.rest().is_empty() {
                 results(sequencer, &progress.results[progress.results_given..]);
@@ -452,10 +475,18 @@ impl Ledger {
         let verdict = self.decisions.judge(last.verdict, entry.recorded());
         self.decisions.note(last.point.slot, entry, &results);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
-            let (shard, after, entry) = (self.shard(), last.point, entry.clone());
-            let branch_first = lineage.newest().expect("it has this entry").first;
-            let trail =
-                Trail { shard, hash_key: self.state.hash_key, after, branch_first, entry, results, notes };
+            let time = self.time_of(entry);
+            let head = BlockHeader {
+                after: last.point,
+                point: entry.point,
+                epoch: entry.epoch,
+                time,
+                wall: self.calendar().map_or(time, |it| it.recorded_wall()),
+                newest_id_millis: None,
+                branch_first: lineage.newest().expect("it has this entry").first,
+            };
+            let (shard, hash_key) = (self.shard(), self.state.hash_key);
+            let trail = Trail { shard, hash_key, head, entry: entry.clone(), results, notes };
             self.trail_bytes += trail.bytes();
             self.trails.push_back(trail);
         }
@@ -601,11 +632,13 @@ impl Ledger {
             idempotency_entries: idempotency_table.count(),
             id_bytes: idempotency_table.used_bytes(),
             horizon_millis: idempotency_table.horizon_millis(),
+            calendar: self.calendar(),
+            holes: self.holes(),
         }
     }
 
     /// How much space it has for new IDs at about the ledger time `now`, unless that is plenty. This changes no state.
-    pub fn id_room(&mut self, now: types::UnixTime) -> Option<types::IdRoom> {
+    pub fn id_room(&mut self, now: UnixTime) -> Option<types::IdRoom> {
         self.state.idempotency_table.room(now.millis())
     }
 
@@ -652,6 +685,7 @@ impl Ledger {
             upgraded_millis: self.state.upgraded_millis,
             effort_spent: *self.state.effort_spent,
             upgrade_span_millis: self.state.upgrade_span_millis,
+            calendar: self.calendar(),
         }
     }
 }

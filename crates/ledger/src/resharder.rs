@@ -17,7 +17,7 @@ use types::{
 use crate::accounts::Account;
 use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
-use crate::{Image, LABEL_BYTES, Ledger, Memory, OutOfMemory};
+use crate::{Calendar, Image, LABEL_BYTES, Ledger, Memory, OutOfMemory};
 
 /// Why old shards do not make a new one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -37,7 +37,9 @@ pub enum Misfit {
 #[derive(Debug)]
 pub struct Resharder {
     ledger: Ledger,
+    /// The latest of the old shards' ledger times, and of their wall clocks.
     time: UnixTime,
+    wall: UnixTime,
     /// See [`Origin::settled`].
     settled: Slot,
     currency: Option<Currency>,
@@ -57,6 +59,7 @@ impl Resharder {
         Ok(Self {
             ledger: Ledger::at(&image, shard, settings, hash_key, memory)?,
             time,
+            wall: time,
             settled: Slot(0),
             currency: None,
         })
@@ -73,6 +76,9 @@ impl Resharder {
     /// Profiles are most of a shard, and the memory of the old ones is given back as the new ones grow.
     pub fn take_from(&mut self, old: Ledger, wanted: impl Fn(AccountId) -> bool) -> Result<(), Misfit> {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
+        if let Some(calendar) = old.calendar() {
+            (self.time, self.wall) = (self.time.max(calendar.time), self.wall.max(calendar.latest()));
+        }
         let (new, old) = (&mut self.ledger.state, old.state);
         let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);
         let wanted =
@@ -126,8 +132,9 @@ impl Resharder {
         self
     }
 
-    /// The new shard. It has no snapshot yet.
+    /// The new shard. It has no snapshot yet, and its first entry takes the wall clocks as they are.
     pub fn finish(mut self) -> Ledger {
+        *self.ledger.state.calendar = Some(Calendar::resuming(self.time, self.wall));
         self.ledger.state.accounts.annexes_mut().finish_loading();
         self.ledger
     }

@@ -67,8 +67,7 @@ pub struct Notes {
 pub struct Trail {
     pub(crate) shard: ShardId,
     pub(crate) hash_key: HashKey,
-    pub(crate) after: Point,
-    pub(crate) branch_first: Point,
+    pub(crate) head: BlockHeader,
     pub(crate) entry: Entry,
     /// Every frame's, joined.
     pub(crate) results: Vec<u8>,
@@ -78,7 +77,7 @@ pub struct Trail {
 impl Trail {
     /// The slot of the entry before.
     pub fn after(&self) -> Slot {
-        self.after.slot
+        self.head.after.slot
     }
 
     /// The entry's slot.
@@ -105,9 +104,7 @@ impl Trail {
 
     /// Appends the entry's block of the feed to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let Entry { epoch, point, time, .. } = self.entry;
-        let Self { after, branch_first, .. } = *self;
-        let mut block = BlockWriter::new(BlockHeader { after, point, epoch, time, branch_first }, out);
+        let mut block = BlockWriter::new(self.head, out);
         // An account gives back its expired holds before it does anything else, and ledger time stands still
         // within an entry. So wherever in the entry an expiry was noticed, it may as well have come first.
         self.expiries().for_each(|change| block.push(&change));
@@ -118,7 +115,8 @@ impl Trail {
     fn expiries(&self) -> impl Iterator<Item = Change> {
         self.notes.expiries.iter().enumerate().map(|(index, expiry)| Change {
             position: FeedPosition::of_expiry(self.slot(), self.shard, index),
-            time: self.entry.time,
+            time: self.head.time,
+            wall: self.head.wall,
             account: expiry.account,
             id: expiry.hold,
             kind: if expiry.is_refund { Change::REFUND_EXPIRY } else { Change::EXPIRY },
@@ -215,7 +213,8 @@ impl Trail {
         let change = noted_at(&self.notes.reduced, answer.position).unwrap_or(usual);
         Change {
             position: answer.position.into(),
-            time: self.entry.time,
+            time: self.head.time,
+            wall: self.head.wall,
             account: request.account,
             id: request.id,
             kind: request.kind,

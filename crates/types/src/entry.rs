@@ -1,12 +1,13 @@
 //! One slot of one shard's log.
 
 use std::fmt;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Epoch, Reader, ReplicaId, Scope, Slot, UnixTime};
+use crate::{Epoch, Malformed, Reader, ReplicaId, Scope, Slot, UnixTime};
 
 /// A fingerprint by which replicas compare what they have. It guards against faults, not against forgery.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -66,6 +67,50 @@ impl Decided {
     }
 }
 
+/// What the machines' clocks said as an entry was made. The ledger computes its time from this (Rule 5).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Clocks {
+    /// What most wall clocks showed.
+    pub wall: UnixTime,
+    /// For how long the slots have advanced with no jump or pause. No more than this has surely passed since the entry before.
+    pub ran: Duration,
+    /// For how long most machines' wall clocks have agreed with their monotonic clocks. One that is short of `wall` counts as zero.
+    pub vouched: Duration,
+    /// Whether an operator has said that `wall` is right.
+    pub is_accepted: bool,
+}
+
+impl Clocks {
+    /// The length of the encoding.
+    pub const BYTES: usize = 25;
+    /// What it adds to an entry's body.
+    pub const PIECE_BYTES: usize = Entry::FRAME_OVERHEAD + Self::BYTES;
+
+    /// Clocks that show `wall`, and are to be believed.
+    pub fn accepted(wall: UnixTime) -> Self {
+        Self { wall, ran: Duration::ZERO, vouched: Duration::ZERO, is_accepted: true }
+    }
+
+    /// `wall u64 | ran u64 | vouched u64 | is accepted u8`, in nanoseconds.
+    pub fn to_bytes(&self) -> [u8; Self::BYTES] {
+        let nanos = |span: Duration| u64::try_from(span.as_nanos()).unwrap_or(u64::MAX);
+        let words = [self.wall.0, nanos(self.ran), nanos(self.vouched)].map(u64::to_le_bytes);
+        let mut bytes = [self.is_accepted.into(); Self::BYTES];
+        bytes[..size_of_val(&words)].copy_from_slice(words.as_flattened());
+        bytes
+    }
+
+    /// Reads those bytes.
+    pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        Ok(Self {
+            wall: UnixTime(reader.u64()?),
+            ran: Duration::from_nanos(reader.u64()?),
+            vouched: Duration::from_nanos(reader.u64()?),
+            is_accepted: reader.u8()? != 0,
+        })
+    }
+}
+
 /// Which rules decide an entry's commands.
 ///
 /// Replicas of two builds must never decide one entry differently. So the version is a part of each entry, and new rules begin
@@ -99,19 +144,21 @@ impl fmt::Display for RulesVersion {
 
 /// Every sequencer's commands for one shard in one slot.
 ///
-/// A slot with no commands has no entry, unless a reader waits for one (Rule 15). That entry's frames are empty.
+/// A slot with no commands has no entry, unless a reader (Rule 15) or the calendar (Rule 5) needs one. That entry's frames are empty.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Entry {
     /// The epoch in which the slot was closed.
     pub epoch: Epoch,
     /// The slot, and the log's running digest with this entry in it.
     pub point: Point,
-    /// The slot's ledger time.
-    pub time: UnixTime,
+    /// When the slot begins on the slot clock. That is its ledger time only if the entry has no [`Clocks`].
+    #[serde(rename = "time")]
+    pub slot_time: UnixTime,
     /// The rules that decide its commands.
     pub rules: RulesVersion,
     /// For each sequencer that had commands, lowest first: `sequencer u8 | length u32 | commands`. From rules 8 on, the entry's
     /// [`Scope`] follows in the same form, with 255 for the sequencer. Under rules 9 a [record](Self::recorded) may follow that, with 254.
+    /// Under rules 10 its [`Clocks`] follow too, with 253.
     pub body: Bytes,
 }
 
@@ -121,10 +168,11 @@ impl Entry {
     /// It is a witness's number, and so no sequencer's.
     const SCOPE_MARK: ReplicaId = ReplicaId(u8::MAX);
     const RECORD_MARK: ReplicaId = ReplicaId(u8::MAX - 1);
+    const CLOCKS_MARK: ReplicaId = ReplicaId(u8::MAX - 2);
 
     /// The entry that follows a log whose digest is `previous`, under the newest rules.
-    pub fn new(previous: Digest, epoch: Epoch, slot: Slot, time: UnixTime, body: Bytes) -> Self {
-        Self::under(RulesVersion::CURRENT, previous, epoch, slot, time, body)
+    pub fn new(previous: Digest, epoch: Epoch, slot: Slot, slot_time: UnixTime, body: Bytes) -> Self {
+        Self::under(RulesVersion::CURRENT, previous, epoch, slot, slot_time, body)
     }
 
     /// The same under these `rules`, which in a running shard are its configuration's.
@@ -133,10 +181,10 @@ impl Entry {
         previous: Digest,
         epoch: Epoch,
         slot: Slot,
-        time: UnixTime,
+        slot_time: UnixTime,
         body: Bytes,
     ) -> Self {
-        let mut entry = Self { epoch, point: Point { slot, digest: previous }, time, rules, body };
+        let mut entry = Self { epoch, point: Point { slot, digest: previous }, slot_time, rules, body };
         entry.point.digest = entry.digest_after(previous);
         entry
     }
@@ -147,7 +195,8 @@ impl Entry {
     }
 
     fn digest_after(&self, previous: Digest) -> Digest {
-        let head = [self.epoch.0, self.point.slot.0, self.time.0, self.rules.0.into()].map(u64::to_le_bytes);
+        let head =
+            [self.epoch.0, self.point.slot.0, self.slot_time.0, self.rules.0.into()].map(u64::to_le_bytes);
         previous.then(head.as_flattened()).then(&self.body)
     }
 
@@ -183,9 +232,20 @@ impl Entry {
         Scope::decode(self.pieces().find(|(mark, _)| *mark == Self::SCOPE_MARK)?.1).ok()
     }
 
+    /// Follows the commands in a body that is being built.
+    pub fn push_clocks(body: &mut Vec<u8>, clocks: &Clocks) {
+        Self::push_frame(body, Self::CLOCKS_MARK, &clocks.to_bytes());
+    }
+
+    /// What the clocks said, unless its slot tells the time.
+    pub fn clocks(&self) -> Option<Clocks> {
+        let mut pieces = self.pieces().filter(|_| self.rules >= RulesVersion::RELEASE_0_5);
+        Clocks::decode(&mut Reader::new(pieces.find(|(mark, _)| *mark == Self::CLOCKS_MARK)?.1)).ok()
+    }
+
     /// Each sequencer's encoded commands, in order.
     pub fn frames(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {
-        self.pieces().take_while(|(mark, _)| *mark < Self::RECORD_MARK)
+        self.pieces().take_while(|(mark, _)| *mark < Self::CLOCKS_MARK)
     }
 
     fn pieces(&self) -> impl Iterator<Item = (ReplicaId, &[u8])> {

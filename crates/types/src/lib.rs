@@ -54,7 +54,7 @@ pub use codec::{Malformed, Reader};
 pub use configuration::{
     ArbiterReply, ArbiterRequest, ClosedStretch, Configuration, Ended, Fingerprint, Loss, Splitting,
 };
-pub use entry::{Decided, Digest, Entry, Point, RulesVersion};
+pub use entry::{Clocks, Decided, Digest, Entry, Point, RulesVersion};
 pub use event::{Applied, Event, EventClass, Part, Step};
 pub use exception::{Choice, Exception, ExceptionKey, Resolution};
 pub use facts::{Capture, Fact, Facts, Plain};

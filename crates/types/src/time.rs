@@ -69,7 +69,7 @@ nanoseconds! {
     Moment
 }
 nanoseconds! {
-    /// Nanoseconds since 1970: a host's wall clock, or ledger time.
+    /// Nanoseconds since 1970: a host's wall clock, ledger time, or a reading of the slot clock.
     UnixTime
 }
 
@@ -92,10 +92,10 @@ impl Slot {
     }
 }
 
-/// The mapping from slots to ledger time, which all shards of a cluster share and no epoch changes.
+/// The mapping from slots to the readings of the slot clock, which all shards of a cluster share and no epoch changes.
 ///
-/// Slots count from 1970, so at the default length a slot's number is its Unix millisecond. Only a restored cluster adds
-/// an offset, so that its slots come after all that the old cluster may have used.
+/// That clock starts near the Unix time, but tells no date under rules 10. Only a restored cluster adds an offset, so that its
+/// slots come after all that the old cluster may have used.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Schedule {
     slot_nanos: u64,
@@ -113,7 +113,7 @@ impl Schedule {
         Slot((time.0 / self.slot_nanos).saturating_add(self.offset))
     }
 
-    /// The ledger time of `slot`, which is when it begins.
+    /// When `slot` begins.
     pub fn time_of(self, slot: Slot) -> UnixTime {
         UnixTime(slot.0.saturating_sub(self.offset).saturating_mul(self.slot_nanos))
     }

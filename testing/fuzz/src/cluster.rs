@@ -311,7 +311,8 @@ fn with_digests(mut forged: TransferReply, honest: &TransferReply) -> TransferRe
     {
         let mut end = first.point;
         for entry in later {
-            *entry = Entry::new(end.digest, entry.epoch, entry.point.slot, entry.time, entry.body.clone());
+            *entry =
+                Entry::new(end.digest, entry.epoch, entry.point.slot, entry.slot_time, entry.body.clone());
             end = entry.point;
         }
         if log_range.durable == honest.durable && log_range.durable.slot == end.slot {

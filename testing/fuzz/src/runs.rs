@@ -125,6 +125,7 @@ fn change(number: u64) -> Change {
     Change {
         position: FeedPosition::start_of(Slot(number)),
         time: START,
+        wall: START,
         account: AccountId(number / 4),
         id,
         kind: if is_plain { Kind::AUTHORIZE } else { Kind::POST },

@@ -29,6 +29,8 @@ const HAS_HOLD: u8 = 1 << 2;
 const HAS_TERMS: u8 = 1 << 3;
 const HAS_ANNOTATIONS: u8 = 1 << 4;
 const HAS_DETAIL: u8 = 1 << 5;
+/// The wall time less the ledger time.
+const HAS_WALL: u8 = 1 << 6;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Row<'a> {
@@ -60,7 +62,8 @@ impl Head {
             | flag(HAS_HOLD, change.hold.is_some())
             | flag(HAS_TERMS, change.terms | change.cap_day != 0)
             | flag(HAS_ANNOTATIONS, !change.annotations.as_bytes().is_empty())
-            | flag(HAS_DETAIL, change.detail.is_some());
+            | flag(HAS_DETAIL, change.detail.is_some())
+            | flag(HAS_WALL, change.wall != time);
         body.push(flags);
         put(body, change.account.0);
         body.extend_from_slice(&id.0.to_le_bytes()[..UNIQUE_BYTES]);
@@ -78,6 +81,9 @@ impl Head {
         }
         body.extend_from_slice(change.annotations.as_bytes());
         change.detail.iter().for_each(|detail| detail.encode(body));
+        if flags & HAS_WALL != 0 {
+            put(body, zigzag(change.wall.0.wrapping_sub(time.0).cast_signed()));
+        }
         Self { key, slot: position.slot, time, place: position.place }
     }
 }
@@ -101,9 +107,12 @@ impl<'a> Row<'a> {
         let hold = has(HAS_HOLD).then(|| reader.u128().map(RequestId)).transpose()?;
         let (terms, cap_day) = if has(HAS_TERMS) { (varint(reader)?, varint(reader)?) } else { (0, 0) };
         let annotations = has(HAS_ANNOTATIONS).then(|| EncodedAnnotations::decode(reader)).transpose()?;
+        let detail = has(HAS_DETAIL).then(|| Detail::decode(reader).map(Box::new)).transpose()?;
+        let gap = if has(HAS_WALL) { signed_varint(reader)? } else { 0 };
         Ok(Change {
             position: self.head.position(),
             time: self.head.time,
+            wall: UnixTime(self.head.time.0.wrapping_add_signed(gap)),
             account,
             id: RequestId::new(millis, unique),
             kind,
@@ -117,7 +126,7 @@ impl<'a> Row<'a> {
             annotations: annotations.unwrap_or_default(),
             terms,
             cap_day,
-            detail: has(HAS_DETAIL).then(|| Detail::decode(reader).map(Box::new)).transpose()?,
+            detail,
         })
     }
 

@@ -92,7 +92,7 @@ pub const COLUMNS: &[Column] = &[
         ..number(
             "time",
             |it| (it.time.0 / 1_000).cast_signed(),
-            |it, n| it.time.0 = n.cast_unsigned().wrapping_mul(1_000),
+            |it, n| [it.time, it.wall] = [UnixTime(n.cast_unsigned().wrapping_mul(1_000)); 2],
         )
     },
     Column {
@@ -219,6 +219,7 @@ pub fn blank() -> Change {
     Change {
         position: FeedPosition::start_of(Slot(0)),
         time: UnixTime(0),
+        wall: UnixTime(0),
         account: AccountId(0),
         id: RequestId(0),
         kind: Kind(0),

@@ -222,13 +222,22 @@ pub(super) mod tests {
         let (point, time, mut bytes) =
             (Point { slot: Slot(slot), ..Point::default() }, UnixTime(0), Vec::new());
         let mut block = BlockWriter::new(
-            BlockHeader { after: Point::default(), point, epoch: Epoch(1), time, branch_first: point },
+            BlockHeader {
+                after: Point::default(),
+                point,
+                epoch: Epoch(1),
+                time,
+                wall: time,
+                newest_id_millis: None,
+                branch_first: point,
+            },
             &mut bytes,
         );
         for &position in positions {
             block.push(&Change {
                 position,
                 time,
+                wall: time,
                 account: AccountId(1),
                 id: RequestId::default(),
                 kind: Kind::CREDIT,

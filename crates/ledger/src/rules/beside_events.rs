@@ -63,7 +63,7 @@ impl State {
         };
         let is_posting = kind.captures() && kind != Kind::CAPTURE;
         // No note can be left under such an ID, so its row would post the money again.
-        if self.rules >= RulesVersion::CHECKED && is_posting && !super::is_timely(hold, valid.now_millis) {
+        if self.rules >= RulesVersion::CHECKED && is_posting && !self.is_timely(request.account, hold) {
             return Err(Outcome::INVALID);
         }
         let may_have_events = match (history_of(hold), self.find_account(&valid.command)) {

@@ -156,6 +156,9 @@ pub struct State {
     payload: Vec<u8>,
     /// How much effort has been used or has lapsed since slot 0, as of the last request that took any.
     pub effort_spent: Value<u64>,
+    pub calendar: Value<Option<crate::Calendar>>,
+    /// The later of ledger time and the wall clocks. It is set as each entry begins.
+    pub latest_millis: u64,
 }
 
 impl State {
@@ -188,6 +191,8 @@ impl State {
             swept_for_room: 0,
             payload: Vec::new(),
             effort_spent: Value::new(0),
+            calendar: Value::new(None),
+            latest_millis: 0,
         };
         state.share_out_budgets();
         Ok(state)
@@ -238,7 +243,10 @@ impl State {
             swept_for_room: _,
             payload: _,
             effort_spent,
+            calendar,
+            latest_millis: _,
         } = self;
+        calendar.undo_step(undo_step);
         accounts.undo_step(undo_step);
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
@@ -475,6 +483,17 @@ impl State {
         answered
     }
 
+    /// Whether the ID is not from the future. One that was taken while the wall clocks were ahead stays valid when they come back.
+    fn is_timely(&self, account: AccountId, id: RequestId) -> bool {
+        let is_known = || self.idempotency_table.recall(&RequestKey::new(&self.hash_key, account, id));
+        self.admits_new(id) || (self.calendar.is_some() && !is_known().is_ok_and(|it| it.is_empty()))
+    }
+
+    #[inline(always)]
+    fn admits_new(&self, id: RequestId) -> bool {
+        id.millis() <= self.latest_millis + RequestId::MOST_MILLIS_AHEAD
+    }
+
     fn validate<'a>(
         &self,
         command: &Command<'a>,
@@ -482,8 +501,9 @@ impl State {
         now_millis: u64,
     ) -> Result<Valid<'a>, Outcome> {
         let Unwrapped { request, annotations, late } = command.request.unwrapped().ok_or(Outcome::INVALID)?;
-        let change =
-            Change::parse(&request).filter(|_| is_timely(request.id, now_millis)).ok_or(Outcome::INVALID)?;
+        let change = Change::parse(&request)
+            .filter(|_| self.is_timely(command.request.account, request.id))
+            .ok_or(Outcome::INVALID)?;
         let (command, terms) = (Command { request, ..*command }, change.terms(&self.hash_key, &request));
         let Annotations { currency, is_card_blocked, is_retry_only, is_row, is_vouched, author, .. } =
             annotations;
@@ -839,9 +859,4 @@ fn decide_plainly(live: &mut LiveAccount, valid: &Valid, earlier: &Earlier) -> D
 fn encode_first_answer((outcome, balance): (Outcome, i64), results: &mut Vec<u8>) {
     let position = Position::default();
     Answer { outcome, position, balance, payload: &[] }.encode_result(position, results);
-}
-
-#[inline]
-fn is_timely(id: RequestId, now_millis: u64) -> bool {
-    id.millis() <= now_millis + RequestId::MOST_MILLIS_AHEAD
 }

@@ -91,7 +91,7 @@ impl State {
     /// Tells whoever gathers the record of `hold` later that this plain request may change it. It does no harm if it then does not.
     pub(super) fn note_for_hold(&mut self, valid: &Valid, hold: RequestId) -> Result<(), Outcome> {
         let (key, &Valid { framed, now_millis, .. }) = (self.key_of(valid, hold), valid);
-        if !super::is_timely(hold, now_millis) {
+        if !self.is_timely(key.account, hold) {
             return Ok(());
         }
         let table = &mut self.idempotency_table;
@@ -112,9 +112,8 @@ impl State {
         beside: &Beside,
         outcome: Outcome,
     ) {
-        let Request { kind, id, amount, .. } = valid.command.request;
-        let outlasts =
-            |hold: &RequestId| id.millis() < hold.millis() && super::is_timely(*hold, valid.now_millis);
+        let Request { kind, id, account, amount, .. } = valid.command.request;
+        let outlasts = |hold: &RequestId| id.millis() < hold.millis() && self.is_timely(account, *hold);
         let Some(hold) = beside.hold().filter(|hold| self.rules >= RulesVersion::CHECKED && outlasts(hold))
         else {
             return;

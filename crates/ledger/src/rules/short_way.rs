@@ -6,7 +6,7 @@
 
 use types::{Annotations, Kind, Outcome, Request};
 
-use super::{Change, Command, State, is_timely};
+use super::{Change, Command, State};
 use crate::annex::Day;
 use crate::idempotency::{Detail, Framed, StoredResponse};
 
@@ -21,7 +21,7 @@ impl State {
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
         let request @ Request { kind, id, account, .. } = command.request;
-        if !is_timely(id, now_millis) || annotations.is_retry_only {
+        if !self.admits_new(id) || annotations.is_retry_only {
             return None;
         }
         let reservation = self.idempotency_table.claim(&command.key, kind, now_millis)?;

@@ -35,7 +35,7 @@ pub struct Synced(pub(super) Place);
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
     pub notes: Notes,
-    /// Each is `epoch u64 | slot u64 | digest u64 | time u64 | rules u16 | length u32 | body`, with the body
+    /// Each is `epoch u64 | slot u64 | digest u64 | slot time u64 | rules u16 | length u32 | body`, with the body
     /// in its dense form if that is shorter.
     pub entries: Vec<Entry>,
     /// Live entries of this batch and earlier ones are committed up to here.
@@ -138,8 +138,8 @@ impl Contents {
         put(&(notes.len() as u32).to_le_bytes());
         put(&notes);
         put(&(self.entries.len() as u32).to_le_bytes());
-        for (Entry { epoch, point, time, rules, body }, stored) in self.entries.iter().zip(bodies) {
-            put([epoch.0, point.slot.0, point.digest.0, time.0].map(u64::to_le_bytes).as_flattened());
+        for (Entry { epoch, point, slot_time, rules, body }, stored) in self.entries.iter().zip(bodies) {
+            put([epoch.0, point.slot.0, point.digest.0, slot_time.0].map(u64::to_le_bytes).as_flattened());
             put(&rules.0.to_le_bytes());
             let form = if stored.len() < body.len() { DENSE } else { 0 };
             put(&(form | stored.len() as u32).to_le_bytes());
@@ -157,7 +157,7 @@ impl Contents {
             entries.push(Entry {
                 epoch: Epoch(reader.u64()?),
                 point: Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) },
-                time: UnixTime(reader.u64()?),
+                slot_time: UnixTime(reader.u64()?),
                 rules: RulesVersion(reader.u16()?),
                 body: match reader.u32()? {
                     length if length & DENSE == 0 => payload.slice_ref(reader.bytes(length as usize)?),

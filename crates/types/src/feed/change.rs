@@ -81,8 +81,10 @@ impl FromStr for FeedPosition {
 pub struct Change {
     /// Its place in the order.
     pub position: FeedPosition,
-    /// The ledger time of its slot.
+    /// The ledger time of its entry.
     pub time: UnixTime,
+    /// What the wall clocks said, if that was over a second from `time`, and otherwise `time`. People are shown this.
+    pub wall: UnixTime,
     /// The account.
     pub account: AccountId,
     /// The request's ID. An expiry has that of its hold.

@@ -49,6 +49,7 @@ struct Draft {
     unwritten_bytes: usize,
     /// Of the last entry.
     time: Option<UnixTime>,
+    calendar: Option<ledger::Calendar>,
     /// The last entry with commands, if the record of its results is still to come.
     unrecorded: Option<Slot>,
 }
@@ -124,7 +125,7 @@ impl Copier {
         }
         self.is_source_on_trial = self.starts == 1 && self.backup_sources.turn_to_oldest_checkpoint();
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
-        let end = checkpoint.image.applied;
+        let (end, calendar) = (checkpoint.image.applied, checkpoint.image.calendar());
         tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());
         // Profiles go last, as the next checkpoint will have most of them too.
         let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
@@ -133,7 +134,15 @@ impl Copier {
         let files =
             ShardFiles { checkpoint, segments: Vec::new(), end, witness: None, last_records: Vec::new() };
         self.next_report = Instant::now() + BETWEEN_REPORTS;
-        Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None, unrecorded: None })
+        Ok(Draft {
+            files,
+            missing,
+            unwritten: Vec::new(),
+            unwritten_bytes: 0,
+            time: None,
+            calendar,
+            unrecorded: None,
+        })
     }
 
     /// A newer checkpoint's digest lets a replay of the log be compared with what the cluster made of it.
@@ -148,7 +157,9 @@ impl Copier {
             if !entry.follows(draft.files.end) {
                 return Err(BackupError::Forked(self.backup_sources.shard(), draft.files.end.slot));
             }
-            (draft.files.end, draft.time) = (entry.point, Some(entry.time));
+            draft.calendar = ledger::Calendar::after(draft.calendar, &entry);
+            draft.time = Some(draft.calendar.map_or(entry.slot_time, |it| it.time));
+            draft.files.end = entry.point;
             draft.take_record_of(&entry);
             if entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty()) {
                 draft.unrecorded = Some(entry.point.slot);

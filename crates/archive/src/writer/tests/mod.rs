@@ -151,6 +151,7 @@ impl Rig {
         let mut change = Change {
             position: Position::new(slot, shard, ReplicaId(random.random_range(0..2)), index).into(),
             time,
+            wall: time,
             account: AccountId(account & !1 | u64::from(shard.0)),
             id: RequestId::new(time.millis() - self.ages[index as usize % self.ages.len()], random.random()),
             kind: Kind::AUTHORIZE,
