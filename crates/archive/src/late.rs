@@ -6,7 +6,7 @@
 //!
 //! Both hold only while the archive has the ledger's own history, which it has not between an accepted loss and its repair. So each
 //! late request begins with a read of its shard's [`Lineage`](types::Lineage). And the archive's silence means nothing
-//! unless it has no gap from a minute before the time in the ID.
+//! unless it has no gap from the first moment at which that ID can have been decided.
 
 use std::collections::BTreeMap;
 

@@ -15,7 +15,7 @@ use crate::commits::Commits;
 use crate::deadline::Deadline;
 use crate::entry::Entry;
 use crate::index::IndexFile;
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Track};
 use crate::table::Table;
 use crate::timing::{OVERTIME, TIME_TO_CATCH_UP};
 use crate::{ArchiveError, Query, Result, Transactions, View, notice};
@@ -103,19 +103,22 @@ fn is_reversal(change: &Change) -> bool {
 }
 
 /// The time of which the archive had every change: of one shard's accounts, or of all.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Coverage {
     /// It may lack changes from before this ledger time. `None` unless it began late, has a gap, or has let changes expire.
     pub since: Option<UnixTime>,
+    /// Those have no ID from after this Unix millisecond. It is a minute later, unless the wall clocks have been ahead of ledger time.
+    pub newest_missed_id_millis: Option<u64>,
     /// Where it ended.
     pub through: Progress,
+    /// What the wall clocks said then.
+    pub through_wall: UnixTime,
 }
 
 impl Coverage {
-    /// Whether something under `id` may have been decided before [`since`](Self::since). The ledger decides nothing long
-    /// before the time in its ID.
+    /// Whether something under `id` may have been decided before [`since`](Self::since).
     pub fn begins_too_late_for(&self, id: RequestId) -> bool {
-        self.since.is_some_and(|since| id.millis() <= since.millis() + RequestId::MOST_MILLIS_AHEAD)
+        self.newest_missed_id_millis.is_some_and(|newest| id.millis() <= newest)
     }
 }
 
@@ -180,6 +183,11 @@ impl Archive {
     /// How far it has every change of every shard.
     pub fn progress(&self) -> Result<Progress> {
         self.manifest().map(|manifest| manifest.progress())
+    }
+
+    /// The same by the wall clocks.
+    pub fn reached_wall(&self) -> Result<UnixTime> {
+        Ok(self.manifest()?.tracks.iter().map(Track::wall).min().unwrap_or_default())
     }
 
     /// What became of a request. The coverage is that of all shards.

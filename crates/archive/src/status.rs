@@ -51,7 +51,7 @@ impl Archive {
         });
         let shards = manifest.shards_and_tracks().map(|(shard, &track)| {
             let starting =
-                Coverage { since: None, through: Progress { slot: track.slot, time: UnixTime(0) } };
+                Coverage { through: Progress { slot: track.slot, time: UnixTime(0) }, ..Coverage::default() };
             (shard, manifest.coverage(&[track]).unwrap_or(starting))
         });
         let broken_files = BTreeSet::from_iter(manifest.archivers.iter().flat_map(|it| it.broken.clone()));

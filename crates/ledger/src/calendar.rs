@@ -38,8 +38,8 @@ pub struct Gap {
 }
 
 impl Calendar {
-    /// Entries that are further apart show an outage or a jump of the slots, and count as no time.
-    pub const LONGEST_STEP: Duration = Duration::from_secs(5);
+    /// See [`Clocks::LONGEST_STEP`].
+    pub const LONGEST_STEP: Duration = Clocks::LONGEST_STEP;
     /// Sound clocks and short stalls make differences up to this. They are followed like any other, but are not shown as gaps.
     pub const LEAST_GAP: Duration = Duration::from_secs(1);
 
@@ -66,8 +66,10 @@ impl Calendar {
         let step = Some(slot_time - self.slot_time).filter(|&it| it <= Self::LONGEST_STEP);
         let step_micros = step.unwrap_or_default().min(clocks.ran).as_micros() as u64;
         let running = self.time + Duration::from_micros(step_micros);
-        let waited_micros =
-            self.waited_micros.filter(|_| !clocks.is_accepted).map(|it| it.saturating_add(step_micros));
+        // Clocks that were behind have earned no trust for being ahead.
+        let has_turned = self.wall < self.time && wall > running;
+        let earlier = if has_turned { Some(0) } else { self.waited_micros };
+        let waited_micros = earlier.filter(|_| !clocks.is_accepted).map(|it| it.saturating_add(step_micros));
         // What the machines vouch for counts for this entry alone.
         let held = waited_micros.map_or(Duration::MAX, Duration::from_micros).max(clocks.vouched);
         let (time, waited_micros) = match distance(wall, running) / GAP_PER_WAIT <= held {

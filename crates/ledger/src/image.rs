@@ -1,5 +1,7 @@
 //! What a snapshot gives out.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 use types::{Budgets, Digest, Epoch, Lineage, Point, Scope, Slot};
 
@@ -60,6 +62,9 @@ pub struct Image {
     /// That of the last entry that had one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub scope: Option<Box<Scope>>,
+    /// See [`Ledger::holes`](crate::Ledger::holes). There are none before version 17.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) holes: Vec<Range<u64>>,
 }
 
 impl Image {
@@ -75,6 +80,7 @@ impl Image {
             totals,
             lineage: Box::default(),
             scope: None,
+            holes: Vec::new(),
         }
     }
 
@@ -140,9 +146,17 @@ pub fn budgets_part(budgets: Budgets) -> Part {
     Part { key: PartKey::Budgets, bytes }
 }
 
-/// The digest of a whole state, from that of everything but its `raised` budgets and its `scope`.
-pub fn digest_with(rest: Digest, raised: Option<Budgets>, scope: Option<&Scope>) -> Digest {
+/// The digest of a whole state, from that of everything but its `raised` budgets, its `scope` and its `holes`.
+pub fn digest_with(
+    rest: Digest,
+    raised: Option<Budgets>,
+    scope: Option<&Scope>,
+    holes: &[Range<u64>],
+) -> Digest {
     let digest = raised.map_or(rest, |budgets| rest.then(&budgets_part(budgets).bytes));
+    let with_hole =
+        |it: Digest, hole: &Range<u64>| it.then([hole.start, hole.end].map(u64::to_le_bytes).as_flattened());
+    let digest = holes.iter().fold(digest, with_hole);
     scope.map_or(digest, |scope| digest.then(&scope.to_bytes()))
 }
 

@@ -138,6 +138,7 @@ impl Ledger {
         *state.effort_spent = image.totals.effort_spent;
         state.upgrade_span_millis = image.totals.upgrade_span_millis;
         *state.calendar = image.totals.calendar;
+        image.holes.iter().for_each(|hole| state.idempotency_table.make_hole(hole.clone()));
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -290,7 +291,7 @@ impl Ledger {
 
     /// The Unix milliseconds past the horizon whose IDs are forgotten too, in order.
     pub fn holes(&self) -> Vec<Range<u64>> {
-        Vec::new()
+        self.state.idempotency_table.holes().to_vec()
     }
 
     fn time_of(&self, newest: &Entry) -> UnixTime {
@@ -421,6 +422,7 @@ impl Ledger {
         *self.state.calendar = Calendar::after(before, entry);
         let now = self.time_of(entry);
         self.state.latest_millis = self.calendar().map_or(now, |it| it.latest()).millis();
+        self.state.idempotency_table.wall_millis = self.calendar().map(|it| it.wall.millis());
         self.state.begin_entry(now.millis());
         let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);
         self.unfinished = Some(Progress {
@@ -482,7 +484,9 @@ impl Ledger {
                 epoch: entry.epoch,
                 time,
                 wall: self.calendar().map_or(time, |it| it.recorded_wall()),
-                newest_id_millis: None,
+                newest_id_millis: self
+                    .calendar()
+                    .map(|_| self.state.idempotency_table.newest_id_millis(time.millis())),
                 branch_first: lineage.newest().expect("it has this entry").first,
             };
             let (shard, hash_key) = (self.shard(), self.state.hash_key);
@@ -568,8 +572,9 @@ impl Ledger {
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         self.snapshot_budgets = self.state.raised_budgets();
         let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
-        let scope = self.scope().cloned().map(Box::new);
-        self.snapshot = Some(Image { applied, applied_epoch, totals, lineage, scope, ..Image::empty() });
+        let (scope, holes) = (self.scope().cloned().map(Box::new), self.holes());
+        self.snapshot =
+            Some(Image { applied, applied_epoch, totals, lineage, scope, holes, ..Image::empty() });
     }
 
     /// Does some tens of microseconds of the running snapshot's work.
@@ -605,7 +610,7 @@ impl Ledger {
         };
         sums.accounts += resolutions.finish_snapshot(&mut image.parts);
         image.digest = image.totals.digest(sums);
-        image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref());
+        image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref(), &image.holes);
         SnapshotStep::Done(image)
     }
 
@@ -661,7 +666,7 @@ impl Ledger {
 
     /// That of the whole state, if its parts have these `sums`.
     pub(crate) fn digest_of(&self, sums: Sums) -> Digest {
-        digest_with(self.totals().digest(sums), self.state.raised_budgets(), self.scope())
+        digest_with(self.totals().digest(sums), self.state.raised_budgets(), self.scope(), &self.holes())
     }
 
     /// Every account by number: its available balance, its limit, and a digest of all of it, holds and profile included.

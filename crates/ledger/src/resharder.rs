@@ -3,8 +3,8 @@
 //! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
 //! controls, profile and resolutions, and every entry of the idempotency table.
 //!
-//! Every shard has the dismissals of unknown cards. Only the horizon belongs to one shard. An ID that any of the old shards had forgotten may have been applied, so
-//! the new shard starts from the latest of their horizons.
+//! Every shard has the dismissals of unknown cards. Only the calendar, the horizon and the holes belong to one shard. An ID that any of the
+//! old shards had forgotten may have been applied, so the new shard starts from the latest of their horizons, and has all their holes.
 //!
 //! The result depends on nothing but the old shards, their order and the arguments, so the replicas of a new shard
 //! can be built on separate machines and still have one digest.
@@ -78,6 +78,7 @@ impl Resharder {
         self.settled = self.settled.max(old.lineage().newest().unwrap_or_default().first.slot);
         if let Some(calendar) = old.calendar() {
             (self.time, self.wall) = (self.time.max(calendar.time), self.wall.max(calendar.latest()));
+            self.ledger.state.idempotency_table.wall_millis = Some(self.wall.millis());
         }
         let (new, old) = (&mut self.ledger.state, old.state);
         let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);
@@ -107,6 +108,7 @@ impl Resharder {
         new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;
 
         new.idempotency_table.forget_before(old.idempotency_table.horizon_millis());
+        old.idempotency_table.holes().iter().for_each(|hole| new.idempotency_table.make_hole(hole.clone()));
         for stored_response in old
             .idempotency_table
             .pages

@@ -81,6 +81,8 @@ pub struct Clocks {
 }
 
 impl Clocks {
+    /// Entries that are further apart show an outage or a jump of the slots, and count as no time.
+    pub const LONGEST_STEP: Duration = Duration::from_secs(5);
     /// The length of the encoding.
     pub const BYTES: usize = 25;
     /// What it adds to an entry's body.

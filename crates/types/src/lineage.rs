@@ -93,7 +93,20 @@ impl Lineage {
         Request { kind: Kind::READ_LINEAGE, id: RequestId(0), account, amount: 0, payload: &[] }
     }
 
-    /// What the answer to that read has in place of a balance, from rules 9 on: the number of the account's currency, or -1.
+    /// The same read, whose answer has the ledger time in place of a balance, in Unix milliseconds. Before rules 10 it has not.
+    pub fn request_with_time(account: AccountId) -> Request<'static> {
+        Request { amount: Self::WITH_TIME, ..Self::request(account) }
+    }
+
+    /// The amount that asks for that.
+    pub const WITH_TIME: u64 = 1;
+
+    /// The time in such a `balance`, unless that is a currency.
+    pub fn millis_in(balance: i64) -> Option<u64> {
+        u64::try_from(balance).ok().filter(|&it| it > u16::MAX.into())
+    }
+
+    /// What the answer to the plain read has in place of a balance, from rules 9 on: the number of the account's currency, or -1.
     pub fn balance_for(currency: Option<Currency>) -> i64 {
         currency.map_or(-1, |it| it.code().into())
     }

@@ -26,6 +26,7 @@ class Transaction:
     kind: str
     outcome: Outcome
     time: datetime
+    wall: datetime
     position: Position
     amount: int
     available_change: int
@@ -123,6 +124,7 @@ def _transaction(record: _Record) -> Transaction:
         kind=record["kind"],
         outcome=Outcome(record["outcome"]),
         time=_time(record["time"]),
+        wall=_time(record["wall"]),
         position=Position(*record["position"]),
         amount=record["amount"],
         available_change=record["available_change"],

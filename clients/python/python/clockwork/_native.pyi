@@ -102,6 +102,7 @@ class _Record(TypedDict):
     kind: str
     outcome: int
     time: int
+    wall: int
     position: tuple[int, int]
     amount: int
     available_change: int

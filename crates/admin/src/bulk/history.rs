@@ -138,8 +138,9 @@ fn read_lineages<'a>(
     sender: &mut Sender,
 ) -> anyhow::Result<Vec<Decision>> {
     let sent_millis = sender.client().new_id().millis();
-    let reads = sender.settle(answers, |_| 0, |client, _, &(it, _)| client.send(Lineage::request(it)))?;
-    reads.iter().for_each(|read| sender.set_clock(sent_millis, read.decision.position.slot));
+    let reads =
+        sender.settle(answers, |_| 0, |client, _, &(it, _)| client.send(Lineage::request_with_time(it)))?;
+    reads.iter().for_each(|read| sender.set_clock(sent_millis, &read.decision));
     Ok(reads.into_iter().map(|read| read.decision).collect())
 }
 

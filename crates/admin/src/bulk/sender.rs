@@ -105,9 +105,9 @@ impl Sender {
         self.between_requests = self.between_requests.max(life.div_f64(ids as f64));
     }
 
-    /// Learns the ledger's time from the `slot` of a read, which was sent after this machine's clock said `sent_millis`.
-    pub(super) fn set_clock(&mut self, sent_millis: u64, slot: Slot) {
-        self.clock.set(sent_millis, slot);
+    /// Learns the ledger's time from the answer to [`types::Lineage::request_with_time`], which was sent after this machine's clock said `sent_millis`.
+    pub(super) fn set_clock(&mut self, sent_millis: u64, read: &Decision) {
+        self.clock.set(sent_millis, read.position.slot, read.balance);
     }
 
     /// The time for an ID that need not be remembered for long. See [`Self::settle`].

@@ -55,7 +55,7 @@ fn has_reached(view: &View, lineages: &[Decision]) -> Result<Option<bool>, Archi
 pub fn await_archive(archive: &Archive, patience: Duration) -> anyhow::Result<Result<UnixTime, UnixTime>> {
     let (began, now) = (Instant::now(), wall_clock());
     loop {
-        match patiently(|| archive.progress())?.time {
+        match patiently(|| archive.reached_wall())? {
             through if through >= now => return Ok(Ok(through)),
             through if began.elapsed() >= patience => return Ok(Err(through)),
             _ => thread::sleep(BETWEEN_LOOKS),

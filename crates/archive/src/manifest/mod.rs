@@ -12,6 +12,7 @@ use bytes::Bytes;
 use client::feed::{Change, Progress};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
+use types::feed::ClockGaps;
 use types::{ClusterId, Origin, ShardId, Slot, Split, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -24,6 +25,8 @@ use crate::{ArchiveError, Coverage, Result};
 const FORMAT: u32 = 5;
 /// An archive has it from its first child on, so that a release which would overlook children refuses it.
 const FORMAT_WITH_SPLITS: u32 = 6;
+/// And this from the first block that has a wall time, which comes only once the cluster is finalized. Its new files have that column.
+const FORMAT_WITH_WALL: u32 = 7;
 /// The folder of the writers' own files. Spark and Hive skip names that begin with an underscore, and none of these ends in `.parquet`.
 pub const PRIVATE: &str = "_lookup";
 pub const MOST_BYTES: u64 = 8 << 20;
@@ -59,6 +62,8 @@ pub struct Manifest {
     pub repaired: u32,
     /// The changes from before this time have expired.
     pub horizon: UnixTime,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub clock_gaps: ClockGaps,
     /// Parquet files, sorted by account. Each shard's changes come in the order of the list.
     pub runs: Vec<Entry>,
     /// The index of the changes whose IDs were new. One file has the IDs of a few seconds, so few overlap.
@@ -69,6 +74,10 @@ pub struct Manifest {
     pub exceptions: Vec<Entry>,
     /// Only formats 2 to 4 added to this.
     pub stragglers: Vec<Entry>,
+}
+
+fn is_default(clock_gaps: &ClockGaps) -> bool {
+    *clock_gaps == ClockGaps::default()
 }
 
 /// One of the manifest's lists.
@@ -146,7 +155,7 @@ impl Manifest {
 
     pub fn decode(name: &str, bytes: &[u8]) -> Result<Self> {
         match format_of(name, bytes)? {
-            FORMAT | FORMAT_WITH_SPLITS => parse::<Self>(name, bytes)?.checked(name),
+            FORMAT..=FORMAT_WITH_WALL => parse::<Self>(name, bytes)?.checked(name),
             other => Err(ArchiveError::OtherFormat(other)),
         }
     }
@@ -158,6 +167,15 @@ impl Manifest {
             && self.number.max(self.term) < u64::MAX / 2
             && self.entries().all(Entry::is_possible);
         if is_possible { Ok(self) } else { Err(damaged(name)(IMPOSSIBLE)) }
+    }
+
+    pub fn has_wall(&self) -> bool {
+        self.format >= FORMAT_WITH_WALL
+    }
+
+    /// Returns whether that is news.
+    pub fn take_up_wall(&mut self) -> bool {
+        std::mem::replace(&mut self.format, FORMAT_WITH_WALL) < FORMAT_WITH_WALL
     }
 
     pub fn list(&self, list: List) -> &[Entry] {
@@ -199,9 +217,12 @@ impl Manifest {
         let since = since.reduce(|one, other| Some(one?.max(other?))).flatten();
         let since = since.ok_or(ArchiveError::Starting)?.max(self.horizon);
         let through = tracks.iter().map(|it| Progress { slot: it.slot, time: it.time }).min();
+        let since = Some(since).filter(|&it| it > UnixTime(0));
         Ok(Coverage {
-            since: Some(since).filter(|&it| it > UnixTime(0)),
+            since,
+            newest_missed_id_millis: since.map(|it| self.clock_gaps.newest_id_before(it)),
             through: through.unwrap_or_default(),
+            through_wall: tracks.iter().map(Track::wall).min().unwrap_or_default(),
         })
     }
 

@@ -5,6 +5,7 @@
 //! in order.
 
 use serde::{Deserialize, Serialize};
+use types::feed::OpenGap;
 use types::{Grid, Lineage, ShardId, ShardSet, Slot, Split, UnixTime};
 
 use super::{FORMAT_WITH_SPLITS, Manifest};
@@ -23,6 +24,9 @@ pub struct Track {
     pub lineage: Lineage,
     /// Nobody could tell whether the shard still has the changes up to this slot, so no request is settled with them.
     pub unconfirmed_through: Slot,
+    /// The gap between ledger time and the wall clocks in that slot.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_gap: Option<OpenGap>,
 }
 
 /// A child, and the track that it begins with.
@@ -37,7 +41,13 @@ impl Track {
 
     /// What follows this one after a gap that ends before the slot `first`.
     pub fn skipping_to(self, first: Slot) -> Self {
-        Self { unconfirmed_through: self.unconfirmed_through, ..Self::starting_at(first) }
+        let Self { unconfirmed_through, clock_gap, .. } = self;
+        Self { unconfirmed_through, clock_gap, ..Self::starting_at(first) }
+    }
+
+    /// What the wall clocks said in its slot.
+    pub fn wall(&self) -> UnixTime {
+        self.clock_gap.filter(|_| self.time > UnixTime(0)).map_or(self.time, |gap| gap.wall)
     }
 
     /// The child of `split`, if its parent goes on from this track to an entry past the cut. It inherits only what ends at the cut.
@@ -84,7 +94,7 @@ impl Manifest {
             if self.track(split.child).is_none() {
                 self.splits.push(split);
                 self.tracks.push(track);
-                (self.format, self.term) = (FORMAT_WITH_SPLITS, self.term + 1);
+                (self.format, self.term) = (self.format.max(FORMAT_WITH_SPLITS), self.term + 1);
             }
         }
     }

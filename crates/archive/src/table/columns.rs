@@ -64,6 +64,7 @@ pub const SLOT: usize = 1;
 pub const PLACE: usize = 2;
 pub const TIME: usize = 3;
 pub const ID: usize = 4;
+pub const WALL: usize = 26;
 
 /// Some columns that tell one change from all others.
 pub struct Key {
@@ -170,9 +171,18 @@ pub const COLUMNS: &[Column] = &[
         declaration: "optional binary _",
         field: Field::Bytes(|it, out| it.detail.iter().for_each(|detail| detail.encode(out)), set_detail),
     },
+    // It is null where it is the time, and so takes no space then.
+    Column {
+        name: "wall",
+        declaration: "optional int64 _ (TIMESTAMP(MICROS, true))",
+        field: Field::Rare(
+            |it| if it.wall == it.time { 0 } else { it.wall.0 / 1_000 },
+            |it, n| it.wall.0 = n.wrapping_mul(1_000),
+        ),
+    },
 ];
-/// The runs of formats 2, 3 and 4 have only so many of them.
-pub const EARLIER_COLUMNS: [usize; 3] = [19, 21, 22];
+/// The runs of formats 2, 3, 4, and 5 and 6 have only so many of them.
+pub const EARLIER_COLUMNS: [usize; 4] = [19, 21, 22, WALL];
 
 fn event_of(change: &Change) -> Option<Event> {
     match change.detail.as_deref()? {

@@ -46,7 +46,7 @@ fn changes(count: u64) -> Vec<Change> {
 
 /// A sound run without its checksums.
 fn plain_run(changes: &[Change]) -> Vec<u8> {
-    let file = encode(changes);
+    let file = encode(changes, true);
     let Ok(Opened::Sound(checksums, footer)) = Checksums::open(&file) else { panic!("it is not sound") };
     [&file[..checksums.body_bytes()], &footer].concat()
 }
@@ -66,7 +66,7 @@ fn what_the_library_writes_is_read_back() {
     let folder = TempDir::new().unwrap();
     for count in [0, 1, 2, 9, 33, 257, 258, 1_024, 1_025, GROUP_ROWS as u64 + 5_000] {
         let changes = changes(count);
-        let table = open(&folder, &encode(&changes)).unwrap();
+        let table = open(&folder, &encode(&changes, true)).unwrap();
         assert!(table.read_all(usize::MAX).unwrap() == changes, "{count}");
         for rows in changes.chunks(4).step_by(61) {
             assert!(
@@ -97,7 +97,7 @@ fn a_run_with_any_byte_forged_is_read_or_refused() {
 #[test]
 fn a_small_file_with_very_many_changes_is_not_taken_into_memory() {
     let (folder, change) = (TempDir::new().unwrap(), &changes(1)[0]);
-    let table = open(&folder, &encode(std::iter::repeat_n(change, MOST_NAMESAKES + 1))).unwrap();
+    let table = open(&folder, &encode(std::iter::repeat_n(change, MOST_NAMESAKES + 1), true)).unwrap();
     assert!(matches!(
         table.find(change.account, &Filter::Id(change.id), Deadline::NEVER),
         Err(ArchiveError::TooMany)

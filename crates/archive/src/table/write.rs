@@ -18,7 +18,7 @@ use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use super::columns::{ACCOUNT, COLUMNS, Field, PLACE, SLOT, TIME};
+use super::columns::{ACCOUNT, COLUMNS, Column, Field, PLACE, SLOT, TIME, WALL};
 use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 
 /// A busy feed needs about three cores. With a few more, a full file takes less time than the next needs to fill.
@@ -33,28 +33,28 @@ static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
 /// One column of one row group, encoded apart from its file.
 type Chunk = (Bytes, ColumnCloseResult);
 
-/// The file of a run. `changes` must have each account's in the order of their positions.
-pub fn encode<'a>(changes: impl IntoIterator<Item = &'a Change>) -> Bytes {
+/// The file of a run. `changes` must have each account's in the order of their positions. Release 0.4 reads it unless it `has_wall`.
+pub fn encode<'a>(changes: impl IntoIterator<Item = &'a Change>, has_wall: bool) -> Bytes {
     let changes: Vec<&Change> = changes.into_iter().collect();
-    let file = THREADS.install(|| write_file(&changes));
+    let file = THREADS.install(|| write_file(&changes, if has_wall { COLUMNS } else { &COLUMNS[..WALL] }));
     checksums::insert(file.expect("the columns fit the schema, and memory takes any write"))
 }
 
-fn write_file(changes: &[&Change]) -> Result<Vec<u8>> {
+fn write_file(changes: &[&Change], columns: &[Column]) -> Result<Vec<u8>> {
     // One number compares faster than a pair.
     let key = |(index, change): (usize, &&Change)| u128::from(change.account.0) << 64 | index as u128;
     let mut order: Vec<u128> = changes.par_iter().enumerate().map(key).collect();
     order.par_sort_unstable();
 
-    let columns: String =
-        COLUMNS.iter().map(|it| it.declaration.replace(" _", &format!(" {}", it.name)) + ";").collect();
-    let schema = Arc::new(parse_message_type(&format!("message change {{ {columns} }}"))?);
+    let declarations: String =
+        columns.iter().map(|it| it.declaration.replace(" _", &format!(" {}", it.name)) + ";").collect();
+    let schema = Arc::new(parse_message_type(&format!("message change {{ {declarations} }}"))?);
     let (descriptor, properties) = (SchemaDescriptor::new(schema.clone()), Arc::new(properties()));
     let encode_group = |keys: &[u128]| {
         // The copies lie side by side, so that the columns are not each gathered from all over memory.
         let rows: Vec<Change> = keys.iter().map(|&key| changes[key as u64 as usize].clone()).collect();
         let target = |column| Target { column: descriptor.column(column), properties: properties.clone() };
-        COLUMNS.iter().enumerate().map(|(index, it)| encode_field(target(index), &it.field, &rows)).collect()
+        columns.iter().enumerate().map(|(index, it)| encode_field(target(index), &it.field, &rows)).collect()
     };
     let groups: Vec<Vec<Chunk>> = order.par_chunks(GROUP_ROWS).map(encode_group).collect::<Result<_>>()?;
 

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use client::feed::{Change, Progress};
+use types::feed::ClockGaps;
 use types::{Kind, SECONDS_IN_A_DAY, ShardId, Slot, UnixTime};
 
 use super::work::Work;
@@ -14,6 +15,7 @@ use crate::manifest::{Birth, List, Track};
 use crate::{ArchiveError, Result, index};
 
 /// Whole slots of one shard's feed.
+#[derive(Default)]
 pub(super) struct Step {
     pub shard: ShardId,
     pub changes: Vec<Change>,
@@ -23,6 +25,7 @@ pub(super) struct Step {
     pub given_up: Vec<Span<Slot>>,
     /// The children whose cuts it passes.
     pub born: Vec<Birth>,
+    pub clock_gaps: ClockGaps,
 }
 
 #[derive(Default)]
@@ -31,6 +34,7 @@ pub(super) struct Batch {
     pub records: usize,
     tracks: BTreeMap<ShardId, ([Track; 2], Vec<Birth>)>,
     given_up: Vec<Span<Slot>>,
+    clock_gaps: ClockGaps,
 }
 
 /// A batch whose files are durable.
@@ -42,11 +46,12 @@ pub(super) struct Staged {
 }
 
 impl Batch {
-    pub fn add(&mut self, Step { shard, changes, tracks, given_up, born }: Step) {
+    pub fn add(&mut self, Step { shard, changes, tracks, given_up, born, clock_gaps }: Step) {
         let ([_, after], children) = self.tracks.entry(shard).or_insert((tracks, Vec::new()));
         *after = tracks[1];
         children.extend(born);
         self.given_up.extend(given_up);
+        self.clock_gaps.join(&clock_gaps);
         self.records += changes.len();
         self.parts.extend(Some(changes).filter(|it| !it.is_empty()));
     }
@@ -73,7 +78,7 @@ impl Work<'_> {
         for some in parts.iter().flat_map(|part| part.chunk_by(|one, next| day_of(one) == day_of(next))) {
             days.entry(day_of(&some[0])).or_default().push(some);
         }
-        let newest = parts.iter().filter_map(|part| Some(part.last()?.time)).max().unwrap_or_default();
+        let newest = parts.iter().filter_map(|part| Some(part.last()?.wall)).max().unwrap_or_default();
         let mut entries = Vec::new();
         thread::scope(|scope| {
             let indexing = scope.spawn(|| index::write(self, parts.iter().flatten(), newest));
@@ -97,6 +102,7 @@ impl Work<'_> {
                 manifest.move_track(shard, *tracks, born)?;
             }
             manifest.given_up.extend(&batch.given_up);
+            manifest.clock_gaps.join(&batch.clock_gaps);
             entries.iter().for_each(|(list, entry)| manifest.list_mut(*list).push(entry.clone()));
             Ok(true)
         })?;
@@ -119,13 +125,7 @@ impl Writer {
         let (mut batch, mut changes) = (Batch::default(), Some(changes));
         for (shard, &track) in self.head().shards_and_tracks() {
             let tracks = [track, Track { slot: progress.slot, time: progress.time, ..track }];
-            batch.add(Step {
-                shard,
-                changes: changes.take().unwrap_or_default(),
-                tracks,
-                given_up: Vec::new(),
-                born: Vec::new(),
-            });
+            batch.add(Step { shard, changes: changes.take().unwrap_or_default(), tracks, ..Step::default() });
         }
         work.add(work.stage(batch)?)
     }

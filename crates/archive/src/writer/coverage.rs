@@ -4,6 +4,8 @@
 //! one. That promises less, except about expiry and gaps, so every writer looks at the manifest again afterward.
 //!
 //! Files may be taken away, and an earlier release may change them without a word here. So it also says how many records they have.
+//!
+//! A record's day is not known while a gap between ledger time and the wall clocks is open. So that time never ends or begins within one.
 
 use std::collections::HashMap;
 
@@ -12,7 +14,7 @@ use types::{ShardId, UnixTime};
 
 use super::Writer;
 use crate::entry::{Entry, Visited};
-use crate::manifest::Manifest;
+use crate::manifest::{Manifest, Track};
 use crate::table::Table;
 use crate::timing::MOST_LAG;
 use crate::{Result, published};
@@ -28,6 +30,17 @@ struct PublishedCoverage {
     records: u64,
     expired_before_micros: u64,
     last_commit: u64,
+    clock_gaps: Vec<PublishedGap>,
+    /// See [`Coverage::newest_missed_id_millis`](crate::Coverage::newest_missed_id_millis).
+    newest_missed_id_millis: u64,
+}
+
+/// See [`ClockGap`](types::feed::ClockGap).
+#[derive(Serialize)]
+struct PublishedGap {
+    first_micros: u64,
+    last_micros: u64,
+    jump_micros: u64,
 }
 
 /// How many changes are left in the runs and pages that a loss or an expiry may have taken some from.
@@ -44,16 +57,23 @@ impl PublishedCoverage {
     fn of(manifest: &Manifest, records: u64) -> Self {
         let micros = |time: UnixTime| time.0 / 1_000;
         let coverage = manifest.coverage(&manifest.tracks).ok();
-        let unpublished =
-            manifest.runs.iter().filter(|run| !run.is_settled()).map(|run| micros(run.extent.times.0));
-        let newest = manifest.tracks.iter().map(|track| track.time).max().unwrap_or_default();
-        let lagging = manifest.shards_and_tracks().filter(|(_, track)| newest - track.time > MOST_LAG);
+        let unpublished = manifest.runs.iter().filter(|run| !run.is_settled()).map(|run| run.extent.times.0);
+        // Ledger time may stand still, so the next entry may have the time of the last.
+        let end = unpublished.fold(coverage.map_or(UnixTime(0), |it| it.through.time), UnixTime::min);
+        let (since, gaps) = (coverage.and_then(|it| it.since).unwrap_or_default(), &manifest.clock_gaps);
+        let newest = manifest.tracks.iter().map(Track::wall).max().unwrap_or_default();
+        let lagging = manifest.shards_and_tracks().filter(|(_, track)| newest - track.wall() > MOST_LAG);
         let staged = manifest.runs.iter().find(|run| !run.is_settled());
         let staged = staged.and_then(|run| published::parse(run.name.clone()));
         Self {
-            gapless_since_micros: micros(coverage.and_then(|it| it.since).unwrap_or_default()),
-            complete_before_micros: unpublished
-                .fold(coverage.map_or(0, |it| micros(it.through.time) + 1), u64::min),
+            gapless_since_micros: micros(gaps.gap_at(since).map_or(since, |gap| gap.last)),
+            complete_before_micros: micros(gaps.gap_at(end).map_or(end, |gap| gap.first)),
+            clock_gaps: Vec::from_iter(gaps.gaps().iter().map(|gap| PublishedGap {
+                first_micros: micros(gap.first),
+                last_micros: micros(gap.last),
+                jump_micros: gap.jump.as_micros() as u64,
+            })),
+            newest_missed_id_millis: coverage.and_then(|it| it.newest_missed_id_millis).unwrap_or(0),
             lagging_shards: lagging.map(|(shard, _)| shard).collect(),
             records,
             expired_before_micros: manifest.horizon.0.div_ceil(1_000),
@@ -78,9 +98,11 @@ impl Writer {
             let line = serde_json::to_string(&coverage).expect("it has only numbers") + "\n";
             self.place.write(NAME, &line.into())?;
             let latest = self.refresh()?;
-            let is_same_start =
-                PublishedCoverage::of(&latest, records).gapless_since_micros == coverage.gapless_since_micros;
-            if is_same_start && latest.term == manifest.term && as_of(&latest) == counts.as_of {
+            let start = |it: &Manifest| it.coverage(&it.tracks).ok().and_then(|it| it.since);
+            if start(&latest) == start(&manifest)
+                && latest.term == manifest.term
+                && as_of(&latest) == counts.as_of
+            {
                 return Ok(manifest.number);
             }
         }

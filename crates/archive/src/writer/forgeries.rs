@@ -17,7 +17,7 @@ use crate::deadline::Deadline;
 use crate::entry::{Entry, Extent, Role, Span, walk};
 use crate::manifest::{Manifest, PRIVATE, Track, to_json};
 use crate::table::{self, blank};
-use crate::{Archive, ArchiveError, Change, Coverage, Progress, Query, View};
+use crate::{Archive, ArchiveError, Change, Coverage, Query, View};
 
 const EXTENT: Extent = Extent {
     records: 1,
@@ -83,7 +83,7 @@ fn a_forged_manifest_moves_no_file_into_the_archive_or_out_of_it() {
     host.place()
         .write(
             "_lookup/own",
-            &table::encode(&[Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() }]),
+            &table::encode(&[Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() }], true),
         )
         .unwrap();
     for key in ["../keys/key.pem", "_lookup/../../keys/key.pem", host.path("keys/key.pem").to_str().unwrap()]
@@ -137,7 +137,7 @@ fn a_manifest_of_any_length_or_with_any_number_is_an_error() {
 fn a_lookup_is_given_up_in_the_middle_of_a_run_or_between_pages() {
     let host = Host::new();
     let change = Change { kind: Kind::AUTHORIZE, outcome: Outcome::OK, ..blank() };
-    host.place().write("run", &table::encode(&[change])).unwrap();
+    host.place().write("run", &table::encode(&[change], true)).unwrap();
     let never = Extent { times: Span(UnixTime(u64::MAX), UnixTime(u64::MAX)), ..EXTENT };
     let page = host.forge_page(1, &[Entry { extent: never, ..entry("run", Role::Merged) }]);
     for entry in [entry("run", Role::Merged), page] {
@@ -145,8 +145,7 @@ fn a_lookup_is_given_up_in_the_middle_of_a_run_or_between_pages() {
         let archive = &Archive::at(host.place());
         let manifest: Arc<Manifest> = archive.commits.expect_latest().unwrap();
         let look = |deadline| {
-            let (query, coverage) =
-                (Query::new(None, None, None, None), Coverage { since: None, through: Progress::default() });
+            let (query, coverage) = (Query::new(None, None, None, None), Coverage::default());
             View { archive, manifest: &manifest, deadline }.transactions(
                 AccountId(0),
                 &query.unwrap(),

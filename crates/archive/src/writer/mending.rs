@@ -19,7 +19,7 @@ use super::work::Work;
 use crate::entry::{Entry, Extent, Role, Span, walk};
 use crate::index::{self, IndexFile, Key};
 use crate::manifest::{List, Manifest};
-use crate::table::{self, Table};
+use crate::table::Table;
 use crate::{ArchiveError, Result, published};
 
 const INDEX: &[List] = &[List::Timely, List::Late, List::Exceptions];
@@ -237,7 +237,7 @@ impl Work<'_> {
         let is_found = self.find_contents(&described, feed, extent_of(group).records, |items| {
             let changes = items.iter().map(|&(_, change)| change);
             if *list != List::Runs {
-                let newest = changes.map(|change| change.time).max().unwrap_or_default();
+                let newest = changes.map(|change| change.wall).max().unwrap_or_default();
                 let rows = items.iter().filter_map(|&(key, change)| Some((key?, change)));
                 for (list, files) in index::write_rows(self, rows, newest)? {
                     new.extend(self.entries_for(list, files)?.into_iter().map(|entry| (list, entry)));
@@ -345,7 +345,7 @@ impl Work<'_> {
 
     /// A frozen writer may still publish `run` under its name, so a new one could publish its `changes` twice.
     fn write_in_place(&self, run: &Entry, changes: &[Change]) -> Result<()> {
-        let (place, bytes) = (&self.writer.place, table::encode(changes));
+        let (place, bytes) = (&self.writer.place, self.encode(changes));
         run.staged_as.iter().try_for_each(|staged| place.write(staged, &bytes))?;
         if place.read_within(&run.name, 0)?.is_some() {
             place.write(&run.name, &bytes)?;

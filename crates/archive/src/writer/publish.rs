@@ -225,7 +225,7 @@ impl Work<'_> {
                 return self.record_digest(&file.name);
             }
             self.set_aside(&changes, &sieve)?;
-            place.write(&file.name, &table::encode(changes.iter().filter(|change| sieve.keeps(change))))?;
+            place.write(&file.name, &self.encode(changes.iter().filter(|change| sieve.keeps(change))))?;
             // That is read back. And if this writer was frozen, it may have put back what another had taken out for a later loss.
             manifest = self.writer.refresh()?;
         }
@@ -253,7 +253,7 @@ impl Work<'_> {
         ending: &str,
     ) -> Result<Option<String>> {
         let Some(first) = changes.clone().map(|change| change.position).min() else { return Ok(None) };
-        let (slot, shard, bytes) = (first.slot.0, first.shard().0, table::encode(changes));
+        let (slot, shard, bytes) = (first.slot.0, first.shard().0, self.encode(changes));
         let name =
             format!("lost/from-{slot:020}-s{shard}-{:016x}.{ending}", xxhash_rust::xxh3::xxh3_64(&bytes));
         self.writer.place.create_alone(&name, &bytes)?;

@@ -149,6 +149,7 @@ pub(super) fn cross_restore(
         slot: origin.slot,
         gapless_since: gapless.filter(|_| !has_gap),
         unconfirmed_through: manifest.tracks.iter().map(unconfirmed).max().unwrap_or_default(),
+        clock_gap: manifest.tracks.iter().filter_map(|track| track.clock_gap).min(),
         ..Track::default()
     };
     (manifest.cluster, manifest.tracks, manifest.splits) = (cluster, vec![track], Vec::new());

@@ -168,6 +168,11 @@ impl ShardFollower {
                 (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
             }
             let (blocks, mut step) = (reader.read(needed)?, self.next_step());
+            if blocks.last().is_some_and(|it| it.head.newest_id_millis.is_some())
+                && !self.writer.head().has_wall()
+            {
+                self.writer.commit(self.term, |manifest| Ok(manifest.take_up_wall()))?;
+            }
             let mut unborn = self.unborn();
             for (index, block) in blocks.iter().enumerate() {
                 if expected.take().is_some_and(|first| first != block.head.branch_first) {
@@ -189,13 +194,7 @@ impl ShardFollower {
     }
 
     fn next_step(&self) -> Step {
-        Step {
-            shard: self.shard,
-            changes: Vec::new(),
-            tracks: [self.track; 2],
-            given_up: Vec::new(),
-            born: Vec::new(),
-        }
+        Step { shard: self.shard, tracks: [self.track; 2], ..Step::default() }
     }
 
     /// The shard's children that the feed has named, and that have no track yet.
@@ -219,6 +218,7 @@ impl ShardFollower {
         }
         track.lineage.reach(head.branch());
         (track.slot, track.time) = (head.point.slot, head.time);
+        track.clock_gap = step.clock_gaps.note(&head, track.clock_gap);
         track.gapless_since.get_or_insert(head.time);
         Ok(())
     }

@@ -103,6 +103,11 @@ impl<'a> Work<'a> {
         files.filter_map(Result::transpose).collect()
     }
 
+    /// The file of a run, with the columns that the archive's format has.
+    pub fn encode<'c>(&self, changes: impl IntoIterator<Item = &'c Change>) -> bytes::Bytes {
+        table::encode(changes, self.writer.head().has_wall())
+    }
+
     /// Writes a run, unless it would be empty.
     pub fn write_run<'c>(
         &self,
@@ -111,7 +116,7 @@ impl<'a> Work<'a> {
     ) -> Result<Option<Entry>> {
         let Some(extent) = Extent::of(changes.clone()) else { return Ok(None) };
         let name = self.new_name("run");
-        self.store(&name, table::encode(changes.clone()))?;
+        self.store(&name, self.encode(changes.clone()))?;
         let has_room = self.manifest.recent().len() * self.manifest.tracks.len() < MOST_SHARD_SPANS;
         let shard_slots = (role == Role::Recent && has_room).then(|| ShardSlots::of(changes));
         Ok(Some(Entry { shard_slots, ..Entry::new(name, role, extent, self.generation()) }))

@@ -117,7 +117,7 @@ impl Args {
 fn row(change: &Change) -> [String; 8] {
     let Annotations { retrieval_number, merchant, author, on_behalf_of, .. } = change.annotations();
     [
-        format_time(change.time),
+        format_time(change.wall),
         Id(change.id).to_string(),
         change.kind_name().into(),
         change.outcome_name().into(),

@@ -50,6 +50,8 @@ struct Transaction {
     code: u8,
     /// When it was decided, in ledger time and RFC 3339.
     time: String,
+    /// The same by the wall clocks, which is the time to show to people. It differs for a while after an outage or a leap of the clocks.
+    wall: String,
     /// With `place`, its position in the one total order.
     slot: Integer,
     place: Integer,
@@ -104,6 +106,7 @@ impl From<&Change> for Transaction {
             outcome: change.outcome_name(),
             code: change.outcome.0,
             time: format_time(change.time),
+            wall: format_time(change.wall),
             slot: integer(change.position.slot.0),
             place: integer(change.position.place),
             amount: integer(change.amount),
@@ -136,7 +139,7 @@ struct Coverage {
 }
 
 impl From<archive::Coverage> for Coverage {
-    fn from(archive::Coverage { since, through }: archive::Coverage) -> Self {
+    fn from(archive::Coverage { since, through, .. }: archive::Coverage) -> Self {
         Self {
             through_slot: integer(through.slot.0),
             through_time: format_time(through.time),

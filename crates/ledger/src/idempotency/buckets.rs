@@ -116,6 +116,8 @@ pub struct Buckets {
     /// For undoing: the table and the line of each insertion, and what was kept as each entry began.
     inserted: Saved<(usize, usize)>,
     first_kept_before: VecDeque<Bucket>,
+    /// For each entry that can be undone, the tables that its holes have taken out of `places`.
+    holed: VecDeque<Vec<(Bucket, usize)>>,
     /// How many IDs have come since a table was opened, and how many usually come between two.
     ids_since_opening: usize,
     usual_ids: usize,
@@ -148,6 +150,7 @@ impl Buckets {
             likely_places: vec![0; 2 * in_window.next_power_of_two()],
             inserted: Saved::default(),
             first_kept_before: VecDeque::new(),
+            holed: VecDeque::new(),
             ids_since_opening: 0,
             usual_ids: 0,
         })
@@ -159,9 +162,18 @@ impl Buckets {
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
         match undo_step {
-            UndoStep::Begin => self.first_kept_before.push_back(self.totals.first_kept),
-            UndoStep::Keep => _ = self.first_kept_before.pop_front(),
-            UndoStep::Undo => _ = self.first_kept_before.pop_back(),
+            UndoStep::Begin => {
+                self.first_kept_before.push_back(self.totals.first_kept);
+                self.holed.push_back(Vec::new());
+            }
+            UndoStep::Keep => {
+                self.first_kept_before.pop_front();
+                self.holed.pop_front().into_iter().flatten().for_each(|(_, place)| self.close_table(place));
+            }
+            UndoStep::Undo => {
+                self.first_kept_before.pop_back();
+                self.places.extend(self.holed.pop_back().into_iter().flatten());
+            }
         }
         self.totals.undo_step(undo_step);
         self.strays.undo_step(undo_step);
@@ -189,11 +201,14 @@ impl Buckets {
         self.budget
     }
 
-    /// What the buckets take that have `millis` or a later time.
-    pub fn bytes_from(&self, millis: u64) -> usize {
-        let (ids, first_ids) =
-            self.ids_in(self.bucket_of(millis).max(self.totals.first_kept)..Bucket(u64::MAX));
+    /// What the buckets take that end within these milliseconds.
+    pub fn bytes_in(&self, millis: Range<u64>) -> usize {
+        let (ids, first_ids) = self.ids_in(self.kept_in(millis));
         charge(ids, first_ids)
+    }
+
+    fn kept_in(&self, Range { start, end }: Range<u64>) -> Range<Bucket> {
+        self.bucket_of(start).max(self.totals.first_kept)..self.bucket_of(end).max(self.totals.first_kept)
     }
 
     /// How many IDs these buckets have, and how many of those are among their first.
@@ -403,15 +418,29 @@ impl Buckets {
 
     /// Drops every bucket that ends by `millis`.
     pub fn forget_before(&mut self, millis: u64) {
-        let first_kept = self.bucket_of(millis).max(self.totals.first_kept);
-        let (ids, first_ids) = self.ids_in(self.totals.first_kept..first_kept);
-        let totals = &mut *self.totals;
-        *totals =
-            Totals { first_kept, ids: totals.ids - ids, first_ids: totals.first_ids - first_ids, ..*totals };
-        self.strays.extract(..Stray::start_of(first_kept)).for_each(drop);
-        totals.strays -=
-            self.stray_counts.extract(..first_kept).map(|(_, it)| usize::from(it)).sum::<usize>();
+        let buckets = self.kept_in(0..millis);
+        self.totals.first_kept = buckets.end;
+        self.discharge(buckets);
         self.close_forgotten_tables();
+    }
+
+    /// Drops the buckets of a hole. The caller asks for none of their keys from now on.
+    pub fn forget(&mut self, millis: Range<u64>) {
+        let buckets = self.kept_in(millis);
+        self.discharge(buckets.clone());
+        let tables = Vec::from_iter(self.places.extract_if(buckets, |_, _| true));
+        match self.holed.back_mut() {
+            Some(holed) => holed.extend(tables),
+            None => tables.into_iter().for_each(|(_, place)| self.close_table(place)),
+        }
+    }
+
+    /// Takes these buckets out of the totals, and drops their strays.
+    fn discharge(&mut self, buckets: Range<Bucket>) {
+        let ((ids, first_ids), totals) = (self.ids_in(buckets.clone()), &mut *self.totals);
+        (totals.ids, totals.first_ids) = (totals.ids - ids, totals.first_ids - first_ids);
+        self.strays.extract(Stray::start_of(buckets.start)..Stray::start_of(buckets.end)).for_each(drop);
+        totals.strays -= self.stray_counts.extract(buckets).map(|(_, it)| usize::from(it)).sum::<usize>();
     }
 }
 

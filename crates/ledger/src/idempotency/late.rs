@@ -40,10 +40,9 @@ impl IdempotencyTable {
         (self.retry_window_millis / PERIODS_IN_WINDOW).max(1)
     }
 
-    /// A restore may have put the horizon a little past what is old.
+    /// A restore may have put the horizon a little past what is old, and an ID in a hole is not old at all.
     pub(super) fn must_mark(&self, id: RequestId, now_millis: u64) -> bool {
-        (self.is_old(id, now_millis) || id.millis() < *self.horizon_millis)
-            && !Bug::NoMarkForOldId.is_planted()
+        (self.is_old(id, now_millis) || self.has_forgotten(id.millis())) && !Bug::NoMarkForOldId.is_planted()
     }
 
     /// The stand-ins of `key` in the period of `millis`.
@@ -109,6 +108,7 @@ impl IdempotencyTable {
         let spans_meet = complete_before_millis <= now_millis
             && last - first < MOST_PERIODS
             && first * period >= *self.horizon_millis
+            && !self.holes.meets(&(first * period..now_millis + 1))
             && self.is_old(key.id, complete_before_millis);
         if !spans_meet && !Bug::TrustAnyArchive.is_planted() {
             return Err(Outcome::ARCHIVE_BEHIND);

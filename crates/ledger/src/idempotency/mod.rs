@@ -1,17 +1,18 @@
-//! The first answer to every request whose ID is not behind the horizon (Rule 12).
+//! The first answer to every request whose ID is neither behind the horizon nor in a [hole](holes) (Rule 12).
 //!
 //! Stored responses go into [pages], and [buckets] by ID time find them again. Each has a fixed share of
 //! `id_memory` and reuses its own memory, so together they stay within it whatever the traffic does.
 //!
 //! When either is full, the horizon moves just far enough to free its oldest page or bucket. It always stops
 //! between two buckets. So every stored response in a bucket is at or past the horizon, and its page is still there;
-//! and the buckets are exactly what a loader builds from the pages and the horizon.
+//! and the buckets are exactly what a loader builds from the pages, the horizon and the holes.
 //!
 //! An ID from the future must be kept until its own time is a retry window old. It shares a page only with
 //! others like it, and opens no table by itself, so it does not take the space of the timely ones.
 
 mod buckets;
 mod chains;
+mod holes;
 mod late;
 mod page;
 mod pages;
@@ -27,6 +28,7 @@ use types::{HashKey, Kind, Malformed, Outcome, Settings};
 pub use buckets::RequestKey;
 use buckets::{Buckets, Vacancy};
 pub use chains::Note;
+use holes::Holes;
 pub use pages::PageSpan;
 use pages::Pages;
 pub use residue::{page_from, residue_of};
@@ -57,7 +59,10 @@ pub struct IdempotencyTable {
     buckets: Buckets,
     /// IDs from before this millisecond are too old.
     horizon_millis: Value<u64>,
+    holes: Value<Holes>,
     retry_window_millis: u64,
+    /// What the wall clocks said, unless slots tell the time. It is set as each entry begins, and so needs no undoing.
+    pub wall_millis: Option<u64>,
     /// How often it had no space for an ID, or none for that sender's. This is no part of the state, and is never undone.
     pub refusals: u64,
     /// Nor is this.
@@ -82,7 +87,9 @@ impl IdempotencyTable {
             pages,
             buckets,
             horizon_millis: Value::new(0),
+            holes: Value::default(),
             retry_window_millis,
+            wall_millis: None,
             refusals: 0,
             gauge: Gauge::default(),
         })
@@ -101,13 +108,16 @@ impl IdempotencyTable {
             streams: _,
             buckets,
             horizon_millis,
+            holes,
             retry_window_millis: _,
+            wall_millis: _,
             refusals: _,
             gauge: _,
         } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
         horizon_millis.undo_step(undo_step);
+        holes.undo_step(undo_step);
     }
 
     pub fn count(&self) -> u64 {
@@ -136,12 +146,18 @@ impl IdempotencyTable {
 
     /// Every stored response under this key.
     pub fn all_under(&self, key: &RequestKey) -> Vec<StoredResponse> {
-        self.pages.find(self.buckets.blocks_of(key), key.account, key.id)
+        let blocks = if self.holes.has(key.id.millis()) { Vec::new() } else { self.buckets.blocks_of(key) };
+        self.pages.find(blocks, key.account, key.id)
     }
 
     #[inline]
     pub fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
-        if key.id.millis() < *self.horizon_millis { Err(Outcome::TOO_OLD) } else { Ok(()) }
+        if self.has_forgotten(key.id.millis()) { Err(Outcome::TOO_OLD) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    fn has_forgotten(&self, millis: u64) -> bool {
+        millis < *self.horizon_millis || self.holes.has(millis)
     }
 
     /// The short way to a reservation, for an ID that is not old, has nothing under it, and fits with nothing forgotten. It changes
@@ -175,7 +191,7 @@ impl IdempotencyTable {
 
     #[inline(always)]
     fn stream_of(&self, key: &RequestKey, now_millis: u64) -> Stream {
-        self.streams.of(key.id.millis(), now_millis)
+        self.streams.of(key.id.millis(), now_millis, self.wall_millis)
     }
 
     /// The keys must be in different buckets, as an old ID and its stand-in are.
@@ -200,9 +216,12 @@ impl IdempotencyTable {
                 None if self.buckets.has_space_for(need) => return Ok(()),
                 None => self.buckets.oldest().expect("an empty pool has room"),
             };
-            let horizon = self.horizon_past(obstacle, now_millis);
-            self.refusals += u64::from(horizon.is_none());
-            self.move_horizon(horizon.ok_or(Outcome::OVERLOADED)?);
+            if let Some(horizon) = self.horizon_past(obstacle, now_millis) {
+                self.move_horizon(horizon);
+            } else if !self.forget_spent(now_millis) {
+                self.refusals += 1;
+                return Err(Outcome::OVERLOADED);
+            }
         }
     }
 
@@ -218,6 +237,7 @@ impl IdempotencyTable {
         }
         self.buckets.forget_before(horizon);
         self.pages.forget_before(horizon);
+        self.end_passed_holes();
     }
 
     #[inline(always)]
@@ -267,7 +287,7 @@ impl IdempotencyTable {
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |account, id, block| {
-            if id.millis() >= *self.horizon_millis {
+            if id.millis() >= *self.horizon_millis && !self.holes.has(id.millis()) {
                 batch.push((account, id, block));
             }
             if batch.len() == BATCH {

@@ -8,10 +8,12 @@
 
 use std::collections::VecDeque;
 use std::num::Wrapping;
+use std::ops::Range;
 
 use types::cache::Address;
 use types::{AccountId, Budgets, Digest, Malformed, RequestId};
 
+use super::holes::Spans;
 use super::page::{BLOCK_BYTES, HEADER_BYTES, PageReader, PageWriter};
 use super::stored_response::{Origin, StoredResponse};
 use super::streams::Stream;
@@ -47,8 +49,20 @@ struct Page {
     number: u64,
     writer: PageWriter,
     newest_millis: u64,
+    /// Only a page of an [early](Stream::is_early) stream has any.
+    spans: Spans,
     /// How much of it the last snapshot has, and the digest of that.
     stored: Option<(usize, Digest)>,
+}
+
+impl Page {
+    #[inline(always)]
+    fn note_id(&mut self, stream: Stream, id: RequestId) {
+        self.newest_millis = self.newest_millis.max(id.millis());
+        if stream.is_early() {
+            self.spans.add(id.millis());
+        }
+    }
 }
 
 /// A page's number is the same on every replica. Its *place* in the pool is not.
@@ -182,7 +196,7 @@ impl Pages {
     /// What would be taken if the IDs from before `millis` were forgotten, for an ID that is timely.
     pub fn bytes_from(&self, millis: u64) -> usize {
         let [timely, early @ ..] = *self.filling;
-        let whole = self.full.range((millis, 0)..).count() + early.iter().flatten().count();
+        let whole = self.full_in(millis..u64::MAX).count() + early.iter().flatten().count();
         whole * self.place_bytes + timely.map_or(0, |place| self.pages[place].writer.length)
     }
 
@@ -205,12 +219,44 @@ impl Pages {
 
     /// Lets go of the full pages whose IDs are all from before `millis`.
     pub fn forget_before(&mut self, millis: u64) {
-        for ((_, number), place) in self.full.extract(..(millis, 0)) {
-            self.live.remove(number);
-            self.vacant.push_back(place);
-            self.turnover.save(|| Turnover::Vacated);
-            self.lately_vacated.back_mut().into_iter().for_each(|count| *count += 1);
-        }
+        Vec::from_iter(self.full_in(0..millis)).into_iter().for_each(|place| self.vacate(place));
+    }
+
+    /// Lets go of the full early pages whose newest IDs are within `millis`, and each of whose spans `is_forgotten`.
+    pub fn forget_if(&mut self, millis: Range<u64>, is_forgotten: impl Fn(Range<u64>) -> bool) {
+        let is_gone = |spans: &Spans| spans.iter().next().is_some() && spans.iter().all(&is_forgotten);
+        let gone = Vec::from_iter(self.full_in(millis).filter(|&place| is_gone(&self.pages[place].spans)));
+        gone.into_iter().for_each(|place| self.vacate(place));
+    }
+
+    fn vacate(&mut self, place: usize) {
+        let Page { newest_millis, number, .. } = self.pages[place];
+        self.full.remove((newest_millis, number));
+        self.live.remove(number);
+        self.vacant.push_back(place);
+        self.turnover.save(|| Turnover::Vacated);
+        self.lately_vacated.back_mut().into_iter().for_each(|count| *count += 1);
+    }
+
+    /// The places of the full pages whose newest IDs are within `millis`, oldest first.
+    fn full_in(&self, millis: Range<u64>) -> impl Iterator<Item = usize> {
+        self.full.range((millis.start, 0)..(millis.end, 0)).map(|(_, &place)| place)
+    }
+
+    /// What those pages take.
+    pub fn bytes_of_full(&self, millis: Range<u64>) -> usize {
+        self.full_in(millis).count() * self.place_bytes
+    }
+
+    /// Where their IDs lie.
+    pub fn spans_of_full(&self, millis: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+        self.full_in(millis).flat_map(|place| self.pages[place].spans.iter())
+    }
+
+    /// That of the newest ID in any live page.
+    pub fn newest_millis(&self) -> u64 {
+        let places = self.full.values().next_back().into_iter().chain(self.filling.iter().flatten());
+        places.map(|&place| self.pages[place].newest_millis).max().unwrap_or(0)
     }
 
     /// There must be no [`Self::obstacle`].
@@ -224,7 +270,7 @@ impl Pages {
         let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
         let block = note_start(&page.writer, start, starts);
         Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES).prefetch();
-        page.newest_millis = page.newest_millis.max(stored_response.id.millis());
+        page.note_id(stream, stored_response.id);
         page.writer.append(stored_response, bytes);
         block
     }
@@ -416,7 +462,7 @@ impl Pages {
             let block = note_start(&page.writer, start, starts);
             let StoredResponse { account, id, framed, .. } = reader.read()?;
             page.writer.pass(framed, bytes.len() - reader.rest().len() - page.writer.length);
-            page.newest_millis = page.newest_millis.max(id.millis());
+            page.note_id(stream, id);
             found(account, id, block);
         }
         let digest = digest_of(number, bytes);

@@ -39,7 +39,12 @@ impl IdempotencyTable {
     fn free_parts(&self, now_millis: u64) -> u64 {
         let kept_from = self.buckets.start_of(now_millis.saturating_sub(self.retry_window_millis));
         let free = |budget: usize, taken| budget.saturating_sub(taken) as u64 * IdRoom::PARTS / budget as u64;
-        free(self.pages.budget(), self.pages.bytes_from(kept_from))
-            .min(free(self.buckets.budget(), self.buckets.bytes_from(kept_from)))
+        let (mut pages, mut buckets) =
+            (self.pages.bytes_from(kept_from), self.buckets.bytes_in(kept_from..u64::MAX));
+        for spent in self.spent(now_millis) {
+            pages -= self.pages.bytes_of_full(spent.clone());
+            buckets -= self.buckets.bytes_in(spent);
+        }
+        free(self.pages.budget(), pages).min(free(self.buckets.budget(), buckets))
     }
 }

@@ -3,6 +3,9 @@
 //! A page stays until its newest ID may go. If IDs that are a little ahead shared pages with one that is a minute ahead, a sender
 //! could have the shard keep far more of its IDs than their own times say, and routers would hold back somebody else in its place.
 //! Likewise, a tool that dates its IDs back, so that they can soon be forgotten, must not share pages with payments.
+//!
+//! IDs that are over a minute ahead come only with wall clocks that are ahead too, and are kept by those. They borrow the first and the
+//! last of the early streams.
 
 use types::RequestId;
 
@@ -26,6 +29,12 @@ impl Stream {
     /// No table has more.
     pub const MOST: usize = LEADS + 1;
     const BEHIND: Self = Self(LEADS as u8);
+
+    /// Whether its IDs are ahead.
+    #[inline(always)]
+    pub fn is_early(self) -> bool {
+        (1..Self::BEHIND.0).contains(&self.0)
+    }
 }
 
 /// The streams of one table.
@@ -59,9 +68,22 @@ impl Streams {
     }
 
     #[inline(always)]
-    pub(super) fn of(&self, id_millis: u64, now_millis: u64) -> Stream {
-        let is_behind = now_millis.saturating_sub(id_millis) > self.behind;
-        if is_behind { Stream::BEHIND } else { self.ahead_by(id_millis.saturating_sub(now_millis)) }
+    pub(super) fn of(&self, id_millis: u64, now_millis: u64, wall_millis: Option<u64>) -> Stream {
+        match id_millis.saturating_sub(now_millis) {
+            _ if now_millis.saturating_sub(id_millis) > self.behind => Stream::BEHIND,
+            lead_millis if lead_millis <= self.leads[0] => Stream(0),
+            lead_millis
+                if lead_millis > RequestId::MOST_MILLIS_AHEAD
+                    && wall_millis.is_some_and(|wall| !self.is_timely(id_millis, wall)) =>
+            {
+                Stream(1)
+            }
+            lead_millis => self.ahead_by(lead_millis),
+        }
+    }
+
+    fn is_timely(&self, id_millis: u64, now_millis: u64) -> bool {
+        id_millis <= now_millis + self.leads[0] && now_millis.saturating_sub(id_millis) <= self.behind
     }
 
     #[inline(always)]

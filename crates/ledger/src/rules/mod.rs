@@ -431,11 +431,14 @@ impl State {
         if kind == Kind::READ_LINEAGE {
             self.lineage.encode(&mut self.payload);
             types::ProfileKey::of(&self.hash_key, command.request.account).encode(&mut self.payload);
-            let balance = if self.rules >= RulesVersion::CHECKED {
-                Lineage::balance_for(self.currency_of(command))
-            } else {
-                0
-            };
+            let balance =
+                if self.rules >= RulesVersion::RELEASE_0_5 && command.request.amount == Lineage::WITH_TIME {
+                    now_millis.cast_signed()
+                } else if self.rules >= RulesVersion::CHECKED {
+                    Lineage::balance_for(self.currency_of(command))
+                } else {
+                    0
+                };
             return Answer { outcome: Outcome::OK, position, balance, payload: &self.payload };
         }
         if let Some((card, _)) = CardRequest::parse(&command.request) {

@@ -2,6 +2,7 @@
 
 mod budgets;
 mod clearing;
+mod clocks;
 mod collisions;
 mod forgetting;
 mod growing;

@@ -19,7 +19,8 @@ pub fn reshard(
     wanted: fn(u64) -> bool,
 ) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
-    let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
+    let slot = old.iter().map(|old| old.ledger.applied().slot).fold(CUT, Slot::max);
+    let (start, time) = (Point { slot, ..Point::default() }, UnixTime(now_millis * 1_000_000));
     let mut resharder =
         Resharder::new(ShardId(id), &settings, HASH_KEY, &Memory::default(), start, time).unwrap();
     for old in old {

@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use clockwork_ledger::{Image, Ledger, LoadError, Loader, Memory, PartKey, SnapshotStep};
 use types::feed::{Block, Change};
 use types::{
-    AccountHash, AccountId, Annotations, Buckets, Currency, Entry, Epoch, HashKey, Instruction, Kind, Late,
-    Outcome, Point, Position, ReplicaId, Request, RequestId, Requests, Results, RulesVersion, Scope,
+    AccountHash, AccountId, Annotations, Buckets, Clocks, Currency, Entry, Epoch, HashKey, Instruction, Kind,
+    Late, Outcome, Point, Position, ReplicaId, Request, RequestId, Requests, Results, RulesVersion, Scope,
     Settings, ShardId, Split, UnixTime,
 };
 
@@ -93,6 +93,8 @@ pub struct Shard {
     pub rules: RulesVersion,
     /// What its next entries end with.
     pub scope: Option<Scope>,
+    /// And these. With them, `now_millis` is only the time of the slot.
+    pub clocks: Option<Clocks>,
     /// The last finished snapshot, and exactly the parts that it lists.
     pub image: Image,
     pub parts: BTreeMap<PartKey, Vec<u8>>,
@@ -111,6 +113,7 @@ impl Shard {
             epoch: Epoch(1),
             rules: RulesVersion::CURRENT,
             scope: None,
+            clocks: None,
             image: Image::empty(),
             parts: BTreeMap::new(),
             emitted: BTreeMap::new(),
@@ -163,6 +166,7 @@ impl Shard {
             Entry::push_frame(&mut body, ReplicaId(sequencer as u8), &commands);
         }
         self.scope.iter().for_each(|scope| Entry::push_scope(&mut body, scope));
+        self.clocks.iter().for_each(|clocks| Entry::push_clocks(&mut body, clocks));
         Entry::under(
             self.rules,
             last.digest,

@@ -2,15 +2,15 @@
 //!
 //! ```text
 //! length u32 | XXH3-64 of the rest u64 | last slot, digest | slot, digest | epoch | time
-//!         | slot, digest of the epoch's first entry | [wall | newest ID's millisecond] | changes
+//!         | slot, digest of the epoch's first entry | [widths u8 | wall | newest ID] | changes
 //! change:  header u16 | ID's low 80 bits | ID's age, account, amount, balance | what the header's flags add
 //! ```
 //!
 //! The header has the widths of the four numbers, and flags for whatever is not as usual. A payment takes about 22
 //! bytes. Each block names the entry before its own, so that a reader sees for itself that none is missing.
 //!
-//! The two words in brackets are there only if they say something, which they never do before rules 10. The top bit of the first slot
-//! then says so, and an earlier release refuses the block for that.
+//! What is in brackets comes with rules 10, and the top bit of the first slot then says so. Both numbers are packed, as their distances
+//! from what is usual.
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;
@@ -23,7 +23,7 @@ use crate::{
 };
 
 const PREFIX_BYTES: usize = 12;
-const HAS_GAP: u64 = 1 << 63;
+const HAS_WALL: u64 = 1 << 63;
 const UNIQUE_BYTES: usize = 10;
 const NUMBERS_AT: usize = 2 + UNIQUE_BYTES;
 /// The most of a change up to its kind and outcome.
@@ -51,6 +51,10 @@ const HAS_DETAIL: u8 = 1 << 3;
 #[inline]
 fn usual_change(kind: Kind, outcome: Outcome, amount: i64) -> i64 {
     if (kind, outcome) == (Kind::AUTHORIZE, Outcome::OK) { amount.wrapping_neg() } else { 0 }
+}
+
+fn usual_newest_id(time: UnixTime) -> u64 {
+    time.millis() + RequestId::MOST_MILLIS_AHEAD
 }
 
 #[inline]
@@ -96,8 +100,8 @@ pub struct BlockHeader {
     pub time: UnixTime,
     /// See [`Change::wall`].
     pub wall: UnixTime,
-    /// No ID that has been decided so far is from after this Unix millisecond. `None` if none is over
-    /// [a minute](RequestId::MOST_MILLIS_AHEAD) beyond `time`.
+    /// No ID that has been decided so far is from after this Unix millisecond. It is `None` before rules 10, when that was
+    /// always [a minute](RequestId::MOST_MILLIS_AHEAD) beyond `time`, and `wall` was `time`.
     pub newest_id_millis: Option<u64>,
     /// The first entry of its epoch, which says [which history](crate::Lineage) it belongs to.
     pub branch_first: Point,
@@ -127,13 +131,15 @@ impl<'a> BlockWriter<'a> {
     ) -> Self {
         let start = out.len();
         out.extend([0; PREFIX_BYTES]);
-        let has_gap = wall != time || newest_id_millis.is_some();
-        let first = after.slot.0 | if has_gap { HAS_GAP } else { 0 };
+        let first = after.slot.0 | newest_id_millis.map_or(0, |_| HAS_WALL);
         let words = [first, after.digest.0, point.slot.0, point.digest.0, epoch.0, time.0];
         out.extend(words.map(u64::to_le_bytes).as_flattened());
         out.extend([branch_first.slot.0, branch_first.digest.0].map(u64::to_le_bytes).as_flattened());
-        if has_gap {
-            out.extend([wall.0, newest_id_millis.unwrap_or(0)].map(u64::to_le_bytes).as_flattened());
+        if let Some(newest) = newest_id_millis {
+            let (gap, mut packed) = (zigzag(wall.0.wrapping_sub(time.0).cast_signed()), [0; 2 * 8]);
+            let (widths, length) = pack([gap, newest.wrapping_sub(usual_newest_id(time))], &mut packed);
+            out.push(widths as u8);
+            out.extend_from_slice(&packed[..length]);
         }
         Self { out, start, millis: time.millis(), next_place: 0 }
     }
@@ -241,7 +247,7 @@ impl Block {
     pub fn claimed_slots(bytes: &[u8]) -> Option<(Slot, Slot)> {
         let mut reader = Reader::new(bytes.get(PREFIX_BYTES..)?);
         let (after, _digest) = (reader.u64().ok()?, reader.u64().ok()?);
-        Some((Slot(after & !HAS_GAP), Slot(reader.u64().ok()?)))
+        Some((Slot(after & !HAS_WALL), Slot(reader.u64().ok()?)))
     }
 
     /// Takes the block at the start of `bytes`, which stay as they are if there is none.
@@ -254,15 +260,16 @@ impl Block {
         }
         let mut point = || Ok(Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) });
         let (mut after, point) = (point()?, point()?);
-        let has_gap = after.slot.0 & HAS_GAP != 0;
-        after.slot.0 &= !HAS_GAP;
+        let has_wall = after.slot.0 & HAS_WALL != 0;
+        after.slot.0 &= !HAS_WALL;
         if after.slot >= point.slot || point.slot >= Slot::NEVER {
             return Err(Malformed("a block of the feed has an impossible slot"));
         }
         let (epoch, time) = (Epoch(reader.u64()?), UnixTime(reader.u64()?));
         let branch_first = Point { slot: Slot(reader.u64()?), digest: Digest(reader.u64()?) };
-        let (wall, newest) = if has_gap { (UnixTime(reader.u64()?), reader.u64()?) } else { (time, 0) };
-        let newest_id_millis = Some(newest).filter(|&it| it > 0);
+        let [gap, early] = if has_wall { unpack(reader.u8()?.into(), &mut reader)? } else { [0; 2] };
+        let wall = UnixTime(time.0.wrapping_add_signed(unzigzag(gap)));
+        let newest_id_millis = has_wall.then(|| usual_newest_id(time).wrapping_add(early));
         let head = BlockHeader { after, point, epoch, time, wall, newest_id_millis, branch_first };
         let (end, changes) = (bytes.len() - outer.rest().len(), reader.rest().len());
         Ok(Self { head, changes: bytes.split_to(end).split_off(end - changes) })

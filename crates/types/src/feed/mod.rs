@@ -3,11 +3,13 @@
 mod block;
 mod call;
 mod change;
+mod clock_gaps;
 mod detail;
 mod ranges;
 
 pub use block::{Block, BlockHeader, BlockWriter};
 pub use call::{Call, Children, Frontier, Page, Reach, Reply, Scrubbed, ShardCall};
 pub use change::{Change, FeedPosition};
+pub use clock_gaps::{ClockGap, ClockGaps, OpenGap};
 pub use detail::Detail;
 pub use ranges::{Ranges, Run};

@@ -1,5 +1,6 @@
 //! An archive that is written, interrupted and repaired, against a plain list of what it should have.
 
+mod clock_gaps;
 mod earlier_formats;
 mod faulty_store;
 mod hidden_files;
@@ -128,7 +129,7 @@ impl Rig {
         changes.sort_by_key(|change| change.position);
         let before = self.writer.refresh().unwrap().tracks[shard.index()];
         let tracks = [before, Track { slot: progress.slot, time: progress.time, ..before }];
-        Step { shard, changes, tracks, given_up: Vec::new(), born: Vec::new() }
+        Step { shard, changes, tracks, ..Step::default() }
     }
 
     /// Commits a slot of each of `shards`, with so many changes in each.

@@ -11,7 +11,8 @@ fn of_two_writers_that_have_read_the_same_changes_only_one_commits_them() {
     let mut rig = Rig::new(10, 60_000);
     let (other, step) = (rig.another_writer(), rig.step(ShardId(0), 5));
     rig.expected.clone_from(&step.changes);
-    let again = Step { changes: step.changes.clone(), given_up: Vec::new(), born: Vec::new(), ..step };
+    let again =
+        Step { changes: step.changes.clone(), shard: step.shard, tracks: step.tracks, ..Step::default() };
     let (ours, theirs) = (rig.work(), Work::new(&other, other.head()));
     let staged = stage(&ours, [again]);
     theirs.add(stage(&theirs, [step])).unwrap();

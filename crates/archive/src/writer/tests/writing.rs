@@ -322,5 +322,5 @@ fn queries_are_told_how_far_every_shard_is_published_and_which_lags() {
     rig.slots[0] += 11_000;
     rig.add(&SHARDS[..1], 1);
     rig.work().publish_all().unwrap();
-    assert_eq!(coverage(&rig), (rig.slots[1] * 1_000 + 1, "[1]".into()));
+    assert_eq!(coverage(&rig), (rig.slots[1] * 1_000, "[1]".into()));
 }

@@ -18,6 +18,8 @@ struct Line<'a> {
     slot: u64,
     place: i64,
     time_micros: u64,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    wall_micros: Option<u64>,
     account: u64,
     id: &'a str,
     kind: &'static str,
@@ -101,6 +103,7 @@ pub fn write(change: &Change, bookmark: Option<Bookmark>, out: &mut impl Write) 
         slot: change.position.slot.0,
         place: change.position.place,
         time_micros: change.time.0 / 1_000,
+        wall_micros: (change.wall != change.time).then_some(change.wall.0 / 1_000),
         account: change.account.0,
         id: digits(change.id, &mut id),
         kind: change.kind_name(),

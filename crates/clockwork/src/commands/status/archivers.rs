@@ -50,7 +50,7 @@ impl Archiving {
         };
         let shards = status.shards.iter();
         let behind: ShardSet = shards
-            .filter(|(_, it)| it.through.time + BEHIND_AFTER < self.now)
+            .filter(|(_, it)| it.through_wall + BEHIND_AFTER < self.now)
             .map(|(&shard, _)| shard)
             .collect();
         let notes = [

@@ -1,0 +1,92 @@
+//! The archive while ledger time is not the wall clocks'.
+
+use serde_json::{Value, json};
+use types::feed::BlockHeader;
+use types::{Epoch, Point};
+
+use super::*;
+use crate::writer::coverage;
+
+const HOUR: Duration = Duration::from_secs(3_600);
+
+impl Rig {
+    /// Commits a slot of each shard, in which the wall clocks and the IDs are so far `ahead`. Returns the first one's time.
+    fn add_ahead(&mut self, ahead: Duration, newest_id_millis: u64) -> UnixTime {
+        let mut steps = SHARDS.map(|shard| self.step(shard, 20));
+        for Step { changes, tracks: [_, track], clock_gaps, .. } in &mut steps {
+            let (time, wall, point) = (track.time, track.time + ahead, Point::default());
+            let newest_id_millis = Some(newest_id_millis);
+            let head = BlockHeader {
+                after: point,
+                point,
+                epoch: Epoch(1),
+                time,
+                wall,
+                newest_id_millis,
+                branch_first: point,
+            };
+            track.clock_gap = clock_gaps.note(&head, track.clock_gap);
+            changes.iter_mut().for_each(|change| change.wall = wall);
+            self.expected.extend(changes.clone());
+        }
+        let first = steps.iter().map(|step| step.tracks[1].time).min().unwrap();
+        self.work().add(stage(&self.work(), steps.into())).unwrap();
+        self.slots = [self.slots[0].max(self.slots[1]); 2];
+        first
+    }
+
+    fn published_coverage(&self) -> Value {
+        self.work().publish_all().unwrap();
+        self.writer.publish_coverage().unwrap();
+        serde_json::from_slice(&self.place().read(coverage::NAME).unwrap().unwrap()).unwrap()
+    }
+}
+
+fn finalized() -> Rig {
+    let rig = Rig::new(1_000, 60_000);
+    rig.edit(|manifest| _ = manifest.take_up_wall());
+    rig
+}
+
+#[test]
+fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
+    let mut rig = finalized();
+    rig.add_ahead(Duration::ZERO, 0);
+    let opened = rig.add_ahead(HOUR, 0).0 / 1_000;
+    rig.slots = rig.slots.map(|slot| slot + 20_000);
+    rig.add_ahead(HOUR, 0);
+    assert_eq!(rig.published_coverage()["complete_before_micros"], json!(opened));
+    rig.slots = rig.slots.map(|slot| slot + HOUR.as_millis() as u64);
+    rig.add_ahead(Duration::ZERO, 0);
+    let end = rig.add_ahead(Duration::ZERO, 0).0 / 1_000;
+    let told = rig.published_coverage();
+    assert_eq!(
+        (&told["complete_before_micros"], &told["clock_gaps"][0]["first_micros"]),
+        (&json!(end), &json!(opened))
+    );
+    assert_eq!(told["clock_gaps"][0]["jump_micros"].as_u64().unwrap() / 1_000_000, HOUR.as_secs());
+    rig.check();
+}
+
+#[test]
+fn its_silence_means_nothing_for_an_id_that_may_have_been_decided_long_before_its_time_and_has_expired() {
+    let (mut rig, newest) = (finalized(), FIRST_SLOT + HOUR.as_millis() as u64);
+    rig.add_ahead(HOUR, newest);
+    let horizon = rig.add_ahead(Duration::ZERO, newest);
+    rig.edit(|manifest| manifest.horizon = horizon);
+    let coverage = rig.archive().read(|view| view.coverage()).unwrap();
+    assert_eq!(
+        [newest, newest + 1].map(|it| coverage.begins_too_late_for(RequestId::new(it, 0))),
+        [true, false]
+    );
+    assert_eq!(rig.published_coverage()["newest_missed_id_millis"], json!(newest));
+}
+
+#[test]
+fn no_file_has_the_new_column_until_the_cluster_is_finalized() {
+    let has_column = |mut rig: Rig| {
+        rig.add(&SHARDS, 0);
+        rig.work().encode([&crate::table::blank()]).windows(4).any(|name| name == b"wall")
+    };
+    assert_eq!([Rig::new(1_000, 60_000), finalized()].map(has_column), [false, true]);
+}

@@ -1,0 +1,119 @@
+//! What a reader that keeps the feed must remember of the times in which ledger time was not the wall clocks'.
+//!
+//! Two things that are otherwise safe to assume fail then. A record's ledger time may not be when it happened, and its ID may be from long after
+//! that time. Neither shows in the records that are left once some have expired or were missed.
+//!
+//! Nothing here belongs to one shard, so splits, restores and losses need no care. What any shard has shown counts for all.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::BlockHeader;
+use crate::{Clocks, RequestId, SECONDS_IN_A_DAY, UnixTime};
+
+/// Beyond so many gaps, the shortest of the older ones are forgotten, if they change no record's day.
+const MOST_GAPS: usize = 1_024;
+
+/// The ledger times in which some shard's differed from the wall clocks.
+///
+/// A record within it whose `wall` is later than its `time` is settled by the earliest of `wall`, `time + jump` and `last`. That is its
+/// `wall` after a true outage, and its `time` after a false leap. Any other record is settled by its `time`. So none is dated
+/// before its ledger time, and a day that is closed gains none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockGap {
+    /// When it opened.
+    pub first: UnixTime,
+    /// When it closed, or else was last seen.
+    pub last: UnixTime,
+    /// How far ledger time jumped to close it.
+    pub jump: Duration,
+}
+
+/// They are in order, and no two overlap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct Stretches(Vec<ClockGap>);
+
+impl Stretches {
+    fn add(&mut self, new: ClockGap) {
+        let met = self.0.extract_if(.., |it| it.first <= new.last && new.first <= it.last);
+        let joined = met.fold(new, |all, it| ClockGap {
+            first: all.first.min(it.first),
+            last: all.last.max(it.last),
+            jump: all.jump.max(it.jump),
+        });
+        self.0.insert(self.0.partition_point(|it| it.first < joined.first), joined);
+    }
+
+    fn around(&self, time: UnixTime) -> Option<ClockGap> {
+        self.0.iter().copied().find(|it| (it.first..=it.last).contains(&time))
+    }
+}
+
+/// The gaps that some blocks have shown.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockGaps {
+    gaps: Stretches,
+    /// From a ledger time to the time in the newest ID that may have been decided by then.
+    early_ids: Stretches,
+}
+
+/// A gap that was open in the last block of one shard.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct OpenGap {
+    /// The ledger time at which it opened.
+    pub first: UnixTime,
+    /// That block's ledger time.
+    pub time: UnixTime,
+    /// What the wall clocks said then.
+    pub wall: UnixTime,
+}
+
+impl ClockGaps {
+    /// Takes in a shard's next block, given what was `open` in the one before. Returns what is open now.
+    pub fn note(&mut self, head: &BlockHeader, open: Option<OpenGap>) -> Option<OpenGap> {
+        let &BlockHeader { time, wall, newest_id_millis, .. } = head;
+        if let Some(newest) = newest_id_millis.filter(|&it| it > time.millis() + RequestId::MOST_MILLIS_AHEAD)
+        {
+            let last = UnixTime(newest.saturating_mul(1_000_000));
+            self.early_ids.add(ClockGap { first: time, last, jump: Duration::ZERO });
+        }
+        // An accepted loss may have taken the shard back to before the gap.
+        let first = open.map(|it| it.first.min(time)).or((wall != time).then_some(time))?;
+        let has_followed = |it: &OpenGap| time >= it.wall || time - it.time > Clocks::LONGEST_STEP;
+        let jump =
+            open.filter(|it| wall == time && has_followed(it)).map_or(Duration::ZERO, |it| time - it.time);
+        self.gaps.add(ClockGap { first, last: time, jump });
+        (wall != time).then_some(OpenGap { first, time, wall })
+    }
+
+    /// Adds those of other blocks.
+    pub fn join(&mut self, other: &Self) {
+        other.early_ids.0.iter().for_each(|&it| self.early_ids.add(it));
+        other.gaps.0.iter().for_each(|&it| self.gaps.add(it));
+        let day = |time: UnixTime| time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
+        let gaps = &mut self.gaps.0;
+        while gaps.len() > MOST_GAPS
+            && let within_a_day = (0..gaps.len() / 2).filter(|&at| day(gaps[at].first) == day(gaps[at].last))
+            && let Some(shortest) = within_a_day.min_by_key(|&at| gaps[at].last - gaps[at].first)
+        {
+            gaps.remove(shortest);
+        }
+    }
+
+    /// No ID from after this Unix millisecond was decided before the ledger time `since`.
+    pub fn newest_id_before(&self, since: UnixTime) -> u64 {
+        let early = self.early_ids.around(since).map_or(0, |it| it.last.millis());
+        early.max(since.millis() + RequestId::MOST_MILLIS_AHEAD)
+    }
+
+    /// All of them, in order.
+    pub fn gaps(&self) -> &[ClockGap] {
+        &self.gaps.0
+    }
+
+    /// The gap that includes this ledger time. What is dated within it is known only once all of it is.
+    pub fn gap_at(&self, time: UnixTime) -> Option<ClockGap> {
+        self.gaps.around(time)
+    }
+}
