@@ -30,7 +30,7 @@ impl PartId {
     }
 
     /// The part that a file of this name contains.
-    pub(crate) fn from_name(name: &str) -> Option<Self> {
+    pub fn from_name(name: &str) -> Option<Self> {
         let (hash, bytes) = name.split_once('-')?;
         Some(Self { hash: u128::from_str_radix(hash, 16).ok()?.to_be_bytes(), bytes: bytes.parse().ok()? })
     }

@@ -175,7 +175,7 @@ impl ShardFollower {
                 }
                 let passed = unborn.extract_if(.., |split| split.cut < block.head.point.slot);
                 step.born.extend(passed.map(|split| step.tracks[1].bear(split)));
-                self.take(block, &mut step)?;
+                Self::take(block, &mut step, || self.sources.ended(self.shard).unwrap_or_default())?;
                 if step.changes.len() > step_records || index + 1 == blocks.len() {
                     self.track = step.tracks[1];
                     steps.send(mem::replace(&mut step, self.next_step())).or(Err(ArchiveError::Overtaken))?;
@@ -205,12 +205,13 @@ impl ShardFollower {
         children
     }
 
-    fn take(&self, block: &Block, step: &mut Step) -> Result<()> {
+    /// Adds the shard's next `block` to `step`. At a change of epoch it asks for the epochs that have `ended`.
+    pub fn take(block: &Block, step: &mut Step, ended: impl FnOnce() -> Vec<Ended>) -> Result<()> {
         let (head, track) = (block.head, &mut step.tracks[1]);
         // A backup may have changes between an accepted loss and the next entry, which the archive has never seen. A change of epoch counts as a
         // loss unless the shard still knows that it was none.
         if track.lineage.newest().is_some_and(|newest| newest.first != head.branch_first)
-            && !was_ordinary(&self.sources.ended(self.shard).unwrap_or_default(), head.after.slot)
+            && !was_ordinary(&ended(), head.after.slot)
         {
             step.given_up.push(Span(head.after.slot.next(), Slot(head.point.slot.0 - 1)));
         }
