@@ -334,12 +334,12 @@ def test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open(
     assert codes == [1, 0]
 
 
-def test_a_row_whose_type_is_corrected_after_a_person_posted_it_is_listed_and_then_meets_its_advice(ada):
+def test_a_row_whose_type_is_corrected_after_a_person_posted_it_is_listed_and_is_not_posted_again(ada):
     row = ada.row(life_cycle(), 700)
     assert (ada.send("0220", row["life_cycle"], "P01", 700), ada.clear(row | {"type": "refund"})) == ("00", ["id_conflict"])
     assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (0, (0, 0))
     assert ada.clear(row) == ["id_conflict"]
-    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (0, (0, 0))
+    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (1, (0, 0))
 
 
 def test_a_row_that_is_in_doubt_only_for_a_resolved_one_is_not_posted_beside_its_advice(ada):

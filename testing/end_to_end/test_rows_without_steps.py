@@ -92,9 +92,10 @@ def test_a_final_row_ends_its_hold_when_a_person_posts_it(ada):
 
 def test_a_final_row_ends_its_hold_after_a_person_has_posted_a_part(ada):
     part = {"hold": ada.plain("/holds", 400), "amount": 100, "type": "partial", "reference": "741"}
-    assert ada.clear(part) + ada.clear(part | {"amount": 110}) == ["matched", "id_conflict"]
+    assert ada.clear(part) + ada.clear(part | {"amount": 110, "reference": ""}) == ["matched", "id_conflict"]
     assert (ada.resolve(f"{ada.keys[0]} --purchase {part['hold']} --step P02").returncode, ada.books()) == (0, (210, 190))
-    assert (ada.clear(part | {"type": "purchase", "reference": "742"}), ada.books()) == (["matched"], (310, 0))
+    assert (ada.clear(part | {"type": "purchase", "reference": "742"}), ada.books()) == (["id_conflict"], (210, 190))
+    assert (ada.resolve(f"{ada.keys[0]} --purchase {part['hold']} --step P03").returncode, ada.books()) == (0, (310, 0))
 
 
 def test_whoever_has_posted_one_version_of_a_conflict_is_told_so_before_posting_the_other(ada):
@@ -118,8 +119,8 @@ def test_a_row_that_a_person_gives_its_true_hold_meets_its_corrected_version_the
     assert (ada.clear(part | {"hold": true}), ada.books()) == (["done_before" if is_corrected_first else "id_conflict"], (130, 300))
 
 
-def test_rows_with_steps_and_one_reference_are_no_conflict_for_resolve(archived):
+def test_resolve_posts_one_of_two_rows_with_one_reference(archived):
     ada, purchase = Holder(archived, currency=None), life_cycle()
     assert ada.clear(*(ada.row(purchase, 100, step, reference="74") for step in ("P02", "P01"))) == ["no_currency"] * 2
     assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
-    assert ([ada.resolve(f"{key} --new").returncode for key in ada.keys], ada.books()) == ([0, 0], (200, 0))
+    assert ([ada.resolve(f"{key} --new").returncode for key in ada.keys], ada.books()) == ([0, 1], (100, 0))

@@ -20,10 +20,12 @@ mod daily_count;
 mod doubt;
 mod movement;
 mod record;
+mod reference;
 
 pub use admission::Admission;
 pub use daily_count::DailyCount;
 pub use doubt::may_be_one_payment;
 pub use movement::{HOLD_LIFETIME_MILLIS, HoldNow, Movement};
 pub use record::Record;
+pub use reference::have_one_reference;
 pub use types::{Capture, Event, EventClass, Fact, Facts, Plain, Step};

@@ -172,6 +172,12 @@ pub enum Bug {
     StaleCopyInHold,
     /// Purchases, Rule 7: what was decided since the archive's end is not looked for.
     IgnoreMarks,
+    /// Purchases, Rule 9: a row is posted although another step has its reference.
+    PostReferenceAgain,
+    /// Purchases, Rule 9: a row that a person has had posted elsewhere leaves its reference free.
+    ForgetMovedReference,
+    /// Purchases, Rule 9: a person can have a reference posted again.
+    PersonOverrulesReference,
     /// Rule 13: a router reports a refusal although an earlier attempt went unanswered.
     RefuseAfterLostAttempt,
     /// Rule 13: a replica takes requests under a session that it has given up.

@@ -309,6 +309,10 @@ fn refusal(choice: Choice, reason: Outcome) -> String {
         (_, Outcome::ALREADY_POSTED) => {
             "that step has just such an event already; give a free step, or --dismiss if this is its copy"
         }
+        (_, Outcome::ID_CONFLICT) => {
+            "its reference has been posted, or that step has another such event; --dismiss it if it is a copy, or else give a free \
+             step, or have the network correct a reference that it has used twice"
+        }
         (_, Outcome::RESOLVED) => {
             "just such an event of that step has been resolved; give another step, or --dismiss"
         }

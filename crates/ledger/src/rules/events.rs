@@ -1,6 +1,7 @@
 //! What the ledger adds to the rules of `cards`: accounts and their currencies, first answers, and exceptions.
 
 use cards::{Admission, HOLD_LIFETIME_MILLIS, Record};
+use types::planted::Bug;
 use types::{
     Applied, Choice, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RowName, RulesVersion, Step,
 };
@@ -49,8 +50,8 @@ impl State {
         let record = purchase.record(valid.rules);
         let mut admission = record.admit_sent(&sent, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
         if admission == Admission::New
-            && !valid.is_remedy
-            && (may_be_dismissed || self.doubts(valid, &record, &sent))
+            && (self.is_reference_used(valid, &record, &event) && !Bug::PostReferenceAgain.is_planted()
+                || !valid.is_remedy && (may_be_dismissed || self.doubts(valid, &record, &sent)))
         {
             admission = Admission::Refused(Outcome::ID_CONFLICT);
         } else if let Admission::Repeat(event) = admission {
@@ -68,6 +69,16 @@ impl State {
         purchase.add(self.as_answer(&answer, id));
         row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
         Ok(answer)
+    }
+
+    /// Whether a row with this one's reference has been posted, under its purchase or wherever a person has sent it.
+    pub(super) fn is_reference_used(&self, valid: &Valid, record: &Record, row: &Event) -> bool {
+        let Request { account, id, .. } = valid.command.request;
+        let mut moved = self.resolutions.of_purchase(account, id).filter(|it| it.choice != Choice::Dismiss);
+        self.rules >= RulesVersion::RELEASE_0_5
+            && (record.has_reference_of(row)
+                || moved.any(|it| cards::have_one_reference(&it.event, row))
+                    && !Bug::ForgetMovedReference.is_planted())
     }
 
     /// Whether a row that is no repeat may be another version of one that has been posted or resolved. One that was dismissed may come

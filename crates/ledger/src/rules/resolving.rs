@@ -5,13 +5,15 @@
 //! sender gave has no part in this.
 //!
 //! Only a person can say that a row in conflict is another payment, and only one who knows of the conflict. It may have arisen since the
-//! row was listed, as when a corrected file has posted another version of it. The choice is then declined.
+//! row was listed, as when a corrected file has posted another version of it. The choice is then declined. Nobody can
+//! have a row posted whose reference has been, wherever that went.
 //!
 //! Whoever dismisses an event on an unknown card says nothing of the same event on another card, which may be the original of that copy.
 //! An event does not tell its account by which card it came. So the account neither applies it nor calls it resolved: it is a conflict.
 //! Nobody may be able to say which account has that card, so every shard keeps such a dismissal for all of its accounts.
 
 use cards::{Admission, Record};
+use types::planted::Bug;
 use types::{
     AccountId, Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact,
     Facts, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
@@ -156,7 +158,11 @@ impl State {
             if let Some(remedy) = choice.remedy(event) {
                 let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
                 let record = record.unwrap_or_else(|| Record::under(own.rules, Facts::default()));
-                if note == 0
+                if self.is_reference_used(&own, &record, &event)
+                    && !Bug::PersonOverrulesReference.is_planted()
+                {
+                    return Err(Outcome::ID_CONFLICT);
+                } else if note == 0
                     && !resolving.knows_conflict
                     && (self.is_dismissed_on_a_card(&own, event)
                         || self.is_row_in_conflict(&own, &record, resolving, remedy))

@@ -305,3 +305,26 @@ fn the_dismissal_of_an_unknown_card_is_a_conflict_on_every_account_after_a_split
     let conflict = Exception::new(row(7), Outcome::ID_CONFLICT);
     assert_eq!(whole.ask(&choose_for(2, id(1), &conflict, Choice::Purchase(id(1), Step::P01))).balance, 86);
 }
+
+#[test]
+fn a_reference_is_posted_once_whatever_its_step_and_amount_and_whoever_chooses() {
+    let version = |step, amount| {
+        Event { step: Step::presentment(step).unwrap(), is_final: false, ..row(amount) }.digesting("75")
+    };
+    let choose = |event, choice| choose_for(1, id(1), &Exception::new(event, Outcome::ID_CONFLICT), choice);
+    for first in [event_of(1, id(1), version(2, 7), EUROS), choose(version(1, 7), Choice::New(id(2)))] {
+        let shard = &mut shard(Settings::default(), 1);
+        shard.ask(&event_of(1, id(1), Event { is_final: false, ..row(10) }.digesting("74"), EUROS));
+        assert_eq!(shard.ask(&first).balance, 83);
+        for again in [
+            event_of(1, id(1), version(3, 7), EUROS),
+            choose(version(3, 7), Choice::Purchase(id(1), version(3, 7).step)),
+            choose(version(1, 8), Choice::Purchase(id(1), version(4, 8).step)),
+            choose(version(1, 8), Choice::New(id(3))),
+        ] {
+            assert_eq!(shard.ask(&again).outcome, Outcome::ID_CONFLICT);
+        }
+        assert_eq!(shard.ask(&choose(version(1, 8), Choice::Dismiss)).outcome, Outcome::OK);
+        assert_eq!(shard.ask(&event_of(1, id(1), version(3, 7).digesting("76"), EUROS)).balance, 76);
+    }
+}
