@@ -5,25 +5,29 @@
 //!
 //! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
 //!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap, and [`Denial`] while all monotonic clocks do.
-//! - *How late is it?* [`SlotClock`] answers from the same readings, carried forward by the local monotonic clock.
+//! - *How late is it?* The slot clock answers from the same readings, carried forward by the local monotonic clock.
 //!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
 //!
-//! The only input is that a machine was heard to say a time. This module knows nothing of epochs, members or messages.
+//! A node's `Timekeeper` owns all of this. The rest of the node reaches it only as a `Hearing`.
 
 mod denial;
 mod elapsed;
+mod hearing;
+mod leap_guard;
 mod peer_clock;
 mod slot_clock;
 mod steady_time;
+mod timekeeper;
 mod tree;
 mod wall_clocks;
 
 use std::time::Duration;
 
 pub use denial::{ClocksHeard, Denial};
+pub(crate) use hearing::Hearing;
 pub(crate) use peer_clock::{PeerClock, WINDOW};
-pub(crate) use slot_clock::{Pacers, SlotClock, time_to_part};
 pub use steady_time::SteadyTime;
+pub(crate) use timekeeper::Timekeeper;
 pub use tree::{pacer_shards, pacer_shards_of_router};
 pub(crate) use types::time_count::MAX_LEAP;
 use types::{Moment, NodeId, ShardId, UnixTime};

@@ -7,7 +7,7 @@ use types::{Configuration, Malformed, NodeId, Place, ReplicaId, ReplicaSet, Slot
 
 use super::Node;
 use crate::transport::datagram::{
-    Clocks, FrameHeader, HEARTBEAT_OVERHEAD, Header, Heartbeat, PIECE_OVERHEAD, Verdict,
+    FrameHeader, HEARTBEAT_OVERHEAD, Header, Heartbeat, PIECE_OVERHEAD, Verdict,
 };
 use crate::transport::link::Link;
 use crate::transport::{MIN_DATAGRAM_BYTES, peer_window};
@@ -69,7 +69,7 @@ impl Node {
                 });
             }
             self.follow_path(from, heartbeat);
-            let (epoch, own) = (self.epoch(), self.clock_reading(now));
+            let (epoch, own) = (self.epoch(), self.timekeeper.reading(now));
             self.peers.handle_clocks(&self.cx, now, own, epoch, (from, &heartbeat.clocks));
             if heartbeat.report.is_resting && !self.peers.is_resting {
                 self.paths.due = self.paths.due.with(from);
@@ -229,16 +229,7 @@ impl Node {
     /// The heartbeat that ends the frame which `to` was due.
     fn end_frame(&mut self, now: Now, to: ReplicaId) -> Heartbeat {
         self.paths.due = self.paths.due.without(to);
-        let clocks = Clocks {
-            monotonic: now.monotonic,
-            wall: now.wall,
-            steered: self.time_for_others(now),
-            reading: self.clock_reading(now),
-            steady_lag: None,
-            lag: self.peers.lag_of(to),
-        }
-        .with_steady_time(self.steady.time().filter(|_| self.is_member()))
-        .with_time_seen(self.cx.incarnation, self.time_seen_for(to));
+        let clocks = self.timekeeper.clocks_for(self.hearing(now), to);
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
         let is_untried =
             self.peers.is_resting && !(self.paths.carries_long_datagrams(to) && self.paths.carries_calls(to));

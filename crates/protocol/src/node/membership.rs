@@ -5,6 +5,7 @@ use types::planted::Bug;
 use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, ReplicaSet, Versions};
 
 use super::{LocalCopy, Node, Role, ShardState};
+use crate::clock::Timekeeper;
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::reconfiguration::{Situation, Step};
@@ -37,7 +38,7 @@ impl Node {
         }
         let configuration =
             self.arbiter_client.handle_reply(&mut self.cx, now, self.configuration.as_ref(), reply);
-        self.hear_wall_clocks(now);
+        self.with_timekeeper(now, Timekeeper::hear_wall_clocks);
         match configuration {
             Some(configuration)
                 if self.configuration.as_ref().is_none_or(|known| configuration.epoch > known.epoch) =>

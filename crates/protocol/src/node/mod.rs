@@ -20,7 +20,6 @@ mod standby;
 mod tests;
 mod time;
 mod transfers;
-mod wall_clocks;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -29,10 +28,9 @@ use storage::{Done, Job, Recovery};
 use types::planted::Bug;
 use types::{
     Configuration, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet, ShardId, Slot,
-    UnixTime,
 };
 
-use crate::clock::{Denial, SlotClock, SteadyTime, Vote, WallClocks};
+use crate::clock::Timekeeper;
 use crate::context::Context;
 use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
@@ -54,12 +52,11 @@ use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
 use crate::transport::routers::Routers;
 use crate::transport::session::ShardView;
-use crate::{Action, AwakeClock, CallId, Config, Contradictor, Drain, Event, Now, Reply, Timing};
+use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Reply, Timing};
 pub use calls::{MOST_CALLS_IN_TURN, Workload};
 pub use feed::FeedService;
 use holdups::Holdups;
 use standby::Leaving;
-use wall_clocks::Reader;
 
 /// What a node has of its shard.
 enum ShardState {
@@ -107,30 +104,8 @@ pub struct Node {
     /// The largest UDP payload that reaches each peer's process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
     awake_clock: AwakeClock,
-    /// The slot clocks of some nodes of other shards.
-    other_clocks: Vec<Vote>,
     paths: Paths,
-    clock: SlotClock,
-    /// When two machines' wall clocks were first heard, and so the slot clock could be set.
-    clock_set_at: Option<Moment>,
-    /// Those that count toward the majority, by machine.
-    wall_clocks: WallClocks<u32>,
-    steady: SteadyTime<Reader>,
-    /// How far the monotonic clocks bear the wall clocks out.
-    denial: Denial<Reader>,
-    /// When the steady time was last moved on, by the monotonic clock.
-    watched_at: Moment,
-    /// The latest time that a slot may have, as far as leaps go.
-    leap_limit: Option<UnixTime>,
-    /// Since when the time has been a step beyond the steady time.
-    stepped_at: Option<Moment>,
-    /// Since when a clock has forbidden a leap, and whose that is once it has lasted.
-    held_back_at: Option<Moment>,
-    contradictor: Option<Contradictor>,
-    /// Since when its own wall clock has said that ledger time is far behind.
-    time_doubted_at: Option<Moment>,
-    /// When it last woke from a pause in which its slot clock may have parted from the other shards'.
-    woke_at: Option<Moment>,
+    timekeeper: Timekeeper,
     arbiter_client: ArbiterClient,
     reconfiguration: Reconfiguration,
     source: Source,
@@ -199,20 +174,8 @@ impl Node {
             peers: Peers::default(),
             datagram_bytes: BTreeMap::new(),
             awake_clock: AwakeClock::new(now.monotonic),
-            other_clocks: Vec::new(),
             paths: Paths::default(),
-            clock: SlotClock::default(),
-            clock_set_at: None,
-            wall_clocks: WallClocks::new(),
-            steady: SteadyTime::default(),
-            denial: Denial::default(),
-            watched_at: now.monotonic,
-            leap_limit: None,
-            stepped_at: None,
-            held_back_at: None,
-            contradictor: None,
-            time_doubted_at: None,
-            woke_at: None,
+            timekeeper: Timekeeper::new(now),
             arbiter_client: ArbiterClient::default(),
             reconfiguration: Reconfiguration::default(),
             source: Source::default(),
@@ -369,7 +332,7 @@ impl Node {
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
         self.observe(now);
         let needs_review = self.is_tick_due(now) || !self.is_calm();
-        self.hear_wall_clocks(now);
+        self.with_timekeeper(now, Timekeeper::hear_wall_clocks);
         if self.cx.is_witness() {
             self.follow_restart_after_alarm();
             self.manage_rest(now);
@@ -456,7 +419,7 @@ impl Node {
         (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);
-            self.note_pause(span);
+            self.with_timekeeper(now, |it, hearing| it.note_pause(hearing, span));
         }
     }
 
@@ -514,11 +477,11 @@ impl Node {
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        self.peers.tick(&self.cx, now, self.clock_reading(now));
+        self.peers.tick(&self.cx, now, self.timekeeper.reading(now));
         self.measure_paths();
         self.give_up_dispensable();
         self.paths.due = self.paths.due | self.contacts_due();
-        self.watch_for_leaps(now);
+        self.watch_clocks(now);
         if self.cx.is_witness() {
             self.release_entries();
         }
@@ -530,7 +493,7 @@ impl Node {
         self.find_holdup(now);
         if self.cx.is_witness() {
             if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
-                self.ask_for_time(now, !self.is_within_limit(time));
+                self.ask_for_time(now, !self.timekeeper.is_within_limit(time));
             }
             return;
         }

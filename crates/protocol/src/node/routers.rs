@@ -190,7 +190,8 @@ impl Node {
         let wants_padding = (self.report.may_be_unreachable && self.misses_member())
             || self.is_unanswered_for(self.cx.timing.hung / 4);
         let padding = if wants_padding { Padding::Wanted } else { Padding::None };
-        let side = Side::Replica(self.wait_for_routers(), self.told_view, self.time_for_others(now), padding);
+        let time = self.timekeeper.time_for_others(self.hearing(now));
+        let side = Side::Replica(self.wait_for_routers(), self.told_view, time, padding);
         self.routers.poll_datagram(&self.cx, now, side, out)
     }
 }

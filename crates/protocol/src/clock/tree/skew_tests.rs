@@ -5,7 +5,8 @@ use std::time::Duration;
 use types::{Digest, Incarnation, Moment, Tuning, UnixTime};
 
 use crate::Now;
-use crate::clock::{Estimate, PACERS, Pacers, PeerClock, SlotClock, difference, shifted};
+use crate::clock::slot_clock::{Pacers, SlotClock};
+use crate::clock::{Estimate, PACERS, PeerClock, difference, shifted};
 use crate::transport::datagram::Clocks;
 
 const NOON: UnixTime = UnixTime(1_800_000_000_000_000_000);

@@ -1,0 +1,80 @@
+//! Whose wall clocks a node hears.
+
+use std::time::Duration;
+
+use types::planted::Bug;
+use types::{Configuration, Epoch, ReplicaId, ReplicaSet, Slot};
+
+use super::Reading;
+use crate::Now;
+use crate::context::Context;
+use crate::membership::arbiter_client::ArbiterClient;
+use crate::membership::peers::Peers;
+
+/// How long a reading of the arbiter's clock counts as recent. If the reading was a second old when it came, that is still
+/// well within [`MAX_LEAD`](super::MAX_LEAD).
+pub(super) const RECENT_FOR: Duration = Duration::from_secs(3);
+
+/// A reading, and the machine that it is of.
+pub(super) type OfMachine = (u32, Reading);
+
+/// All that a node's [`Timekeeper`](super::Timekeeper) may know of the rest of it, at one instant.
+#[derive(Clone, Copy)]
+pub struct Hearing<'a> {
+    pub now: Now,
+    pub cx: &'a Context,
+    pub peers: &'a Peers,
+    pub arbiter: &'a ArbiterClient,
+    pub configuration: Option<&'a Configuration>,
+    /// Whether that configuration names the node.
+    pub is_member: bool,
+    /// The last slot that the node has reported as committed.
+    pub committed: Slot,
+}
+
+impl<'a> Hearing<'a> {
+    pub(super) fn epoch(self) -> Epoch {
+        self.configuration.map_or(Epoch(0), |it| it.epoch)
+    }
+
+    /// The shard's replicas, its witnesses that are members, and this node.
+    pub(super) fn timekeepers(self) -> ReplicaSet {
+        let members = self.configuration.map_or(ReplicaSet::EMPTY, Configuration::member_set);
+        (self.cx.replicas() | members.witnesses()).with(self.cx.me())
+    }
+
+    pub(super) fn walls_of(self, nodes: ReplicaSet) -> impl Iterator<Item = OfMachine> {
+        nodes.iter().filter_map(move |node| self.wall_of(node))
+    }
+
+    pub(super) fn wall_of(self, node: ReplicaId) -> Option<OfMachine> {
+        let Self { now, cx, peers, .. } = self;
+        // A process may be a replica and a witness of one shard. What its other part last said is no newer reading.
+        let is_own_part = node.as_replica() == cx.me().as_replica();
+        if node == cx.me() || (is_own_part && !Bug::HeedOwnOlderReading.is_planted()) {
+            let own = Reading { time: now.wall, heard_at: now.monotonic, uncertainty: Duration::ZERO };
+            return Some((cx.config.place.machine, own));
+        }
+        Some((peers.heard(node)?.report.place.machine, peers.wall_of(node)?))
+    }
+
+    /// The voters' recent readings, the likeliest first.
+    pub(super) fn voters_walls(self) -> impl Iterator<Item = OfMachine> {
+        let apart = if Bug::CountArbitersMachineTwice.is_planted() { u32::MAX } else { 0 };
+        let walls = self.arbiter.walls_within(self.cx, RECENT_FOR);
+        walls.iter().map(move |&(machine, reading)| (machine ^ apart, reading))
+    }
+}
+
+/// Adds the first reading of each machine that is not yet `counted`, until there are `most`.
+pub(super) fn count_once(
+    counted: &mut Vec<OfMachine>,
+    readings: impl Iterator<Item = OfMachine>,
+    most: usize,
+) {
+    for (machine, reading) in readings {
+        if counted.len() < most && counted.iter().all(|&(other, _)| other != machine) {
+            counted.push((machine, reading));
+        }
+    }
+}
