@@ -44,6 +44,7 @@ pub mod tagged;
 mod time;
 pub mod time_count;
 mod top_senders;
+mod upgrade_state;
 mod version;
 
 pub use annotations::{Annotations, Currency, EncodedAnnotations};
@@ -79,4 +80,5 @@ pub use shard_map::{AccountHash, BucketId, Buckets, FirstMap, ShardMap, Split};
 pub use statement::{OpenHold, Statement};
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
 pub use top_senders::{SenderKey, TopSenders};
+pub use upgrade_state::UpgradeState;
 pub use version::{Admission, Version, VersionState, Versions, WrongRelease};

@@ -18,7 +18,7 @@ mod short_way;
 use types::{
     AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
     FirstAttempt, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
-    Resolution, RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped,
+    Resolution, RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped, UpgradeState,
 };
 
 use self::beside_events::Beside;
@@ -418,6 +418,14 @@ impl State {
         Answer { outcome, position, balance, payload: &self.payload }
     }
 
+    fn upgrade_state(&self) -> UpgradeState {
+        match self.upgraded_millis {
+            _ if self.rules < RulesVersion::RELEASE_0_5 => UpgradeState::Unfinalized,
+            0 => UpgradeState::NeverMigrated,
+            _ => UpgradeState::Migrated,
+        }
+    }
+
     fn read(&mut self, command: &Command, position: Position, now_millis: u64) -> Answer<'_> {
         let kind = command.request.kind;
         if kind == Kind::READ_LINEAGE {
@@ -432,10 +440,15 @@ impl State {
         }
         if let Some((card, _)) = CardRequest::parse(&command.request) {
             let found = self.find_card(command, card).map(|(_, linked)| linked.encode(&mut self.payload));
+            let balance = match command.request.amount {
+                1 => self.resolutions.has_any(card.key()).into(),
+                UpgradeState::ASKED_BY => self.upgrade_state() as i64,
+                _ => 0,
+            };
             return Answer {
                 outcome: found.err().unwrap_or(Outcome::OK),
                 position,
-                balance: (command.request.amount == 1 && self.resolutions.has_any(card.key())).into(),
+                balance,
                 payload: &self.payload,
             };
         }

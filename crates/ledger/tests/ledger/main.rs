@@ -24,3 +24,4 @@ mod stopping;
 mod support;
 mod undoing;
 mod undoing_events;
+mod upgrade_state;
