@@ -59,7 +59,7 @@ impl Node {
             ShardState::Recovering | ShardState::Leaving(_) => {}
             ShardState::Empty(rebuild) => {
                 (report.standing, report.source, report.throttle) =
-                    (rebuild.standing(report.version), rebuild.source(), rebuild.throttle())
+                    (rebuild.standing(), rebuild.source(), rebuild.throttle())
             }
             ShardState::Loaded(copy, role) => {
                 let (log, replica) = (copy.log(), copy.replica());

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
-use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot, Version};
+use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::feed_copy::{FeedCopy, FeedEnds};
 use super::{CatchUp, choose_source, hurried, time_left};
@@ -195,10 +195,10 @@ impl Rebuild {
     }
 
     /// A node that has kept its files says nothing of its log, so the configuration goes on listing what it had.
-    pub fn standing(&self, in_use: Version) -> Standing {
+    pub fn standing(&self) -> Standing {
         match self.kept {
             Some(_) => Standing::Recovering,
-            None if self.was_damaged && in_use >= Version::CHECKED => Standing::Damaged,
+            None if self.was_damaged => Standing::Damaged,
             None => Standing::Empty,
         }
     }
