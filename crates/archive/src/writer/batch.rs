@@ -61,6 +61,18 @@ impl Batch {
     }
 }
 
+impl Staged {
+    /// Lets one commit add both this and the `next`.
+    pub fn join(mut self, next: Self) -> Self {
+        for (shard, (tracks, born)) in next.batch.tracks {
+            self.batch.add(Step { shard, changes: Vec::new(), tracks, given_up: Vec::new(), born });
+        }
+        self.batch.given_up.extend(next.batch.given_up);
+        self.entries.extend(next.entries);
+        Self { exceptions: self.exceptions + next.exceptions, ..self }
+    }
+}
+
 pub(super) fn day_of(change: &Change) -> u64 {
     change.time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY)
 }

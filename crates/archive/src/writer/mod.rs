@@ -7,6 +7,7 @@ mod batch;
 mod committing;
 mod coverage;
 mod expiry;
+mod filling;
 mod findings;
 mod follower;
 #[cfg(test)]
@@ -35,6 +36,7 @@ use types::{ClusterId, Slot};
 use self::committing::Rounds;
 use self::coverage::Counts;
 pub use self::expiry::expire;
+pub use self::filling::Filling;
 pub use self::follower::{Options, follow};
 use self::work::Work;
 use crate::commits::{self, Attempt, Commits};
