@@ -104,7 +104,7 @@ enum Command {
     Backup(backup::Args),
     /// Make a new cluster out of a backup
     Restore(restore::Args),
-    /// Convert a stopped cluster of release 0.1, in place
+    /// Convert a stopped cluster that is too old for a rolling upgrade, in place
     Migrate(migrate::Args),
     /// Read a data folder offline
     Inspect(inspect::Args),

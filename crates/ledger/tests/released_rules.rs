@@ -38,7 +38,7 @@ fn rules_9_decide_as_in_release_0_4() {
 }
 
 #[test]
-fn releases_0_2_and_0_3_differ_only_on_what_a_router_keeps_out_of_the_log() {
+fn releases_0_2_and_0_3_differ_only_on_what_a_router_kept_out_of_the_log() {
     let [older, newer] = [RELEASE_0_2, RELEASE_0_3[0]].map(|it| it.trim_end().rsplit_once('\n').unwrap());
     assert!(older.0 == newer.0, "they differ before the last entry");
     let requests = Requests::new(replay::entries(CORPUS).last().unwrap().1);
@@ -48,6 +48,8 @@ fn releases_0_2_and_0_3_differ_only_on_what_a_router_keeps_out_of_the_log() {
     for (request, _) in divisive {
         let buffer = &mut Vec::new();
         let logged = request.sent_by(request.claimed_author(), buffer);
-        assert!(logged != request || !logged.is_admissible_under(RulesVersion::FIRST), "{request:?}");
+        let reason =
+            logged.unwrapped().and_then(|it| types::Exception::parse(&it.request)).map(|it| it.reason);
+        assert!(logged != request || reason == Some(types::Outcome::MOVED), "{request:?}");
     }
 }

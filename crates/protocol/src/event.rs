@@ -113,7 +113,7 @@ pub enum Reason {
     /// Every member has learned of a newer version in use (Rule U3).
     #[error("an upgrade was finalized")]
     Upgrade,
-    /// An operator wants a split to begin or to end. Only a shard of version 15 gives this reason.
+    /// An operator wants a split to begin or to end.
     #[error(transparent)]
     Split(SplitOrder),
 }
@@ -332,11 +332,6 @@ pub enum Event {
     CaughtUp { from: Names, slot: Slot },
     #[error("standing by as a witness, with the log after slot {after}")]
     StretchBegan { after: Slot },
-    #[error(
-        "this witness is needed, but cannot stand in: it must keep its log up to slot {end} for a replica that is away, and no node \
-         has had room to keep what follows; bring a missing node back, or add a spare"
-    )]
-    StretchStranded { end: Slot },
     #[error("this witness's log is corrupt, so retired replicas cannot catch up from it")]
     StretchCorrupt,
     #[error(
@@ -427,7 +422,6 @@ impl Event {
                 | Self::Released(_)
                 | Self::NoRecruit(_)
                 | Self::StretchCorrupt
-                | Self::StretchStranded { .. }
                 | Self::NoRoomForCheckpoint(_)
                 | Self::NoRoomForOldState
                 | Self::Unhealthy(Unhealthy::Full | Unhealthy::Unsaved)

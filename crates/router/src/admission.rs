@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use smallvec::SmallVec;
 use types::gateway::{Batch, Tag};
-use types::{Grid, Kind, Moment, Outcome, Request, RulesVersion, ShardId, ShardMap, Version};
+use types::{Grid, Kind, Moment, Outcome, Request, ShardId, ShardMap, Version};
 
 use crate::connection_limits::Permissions;
 use crate::holder::Holder;
@@ -26,10 +26,8 @@ pub struct Intake<'a, Q> {
     packer: &'a mut Packer,
     period: Period,
     ledger_millis: u64,
-    /// Those of the version in use, once that is known.
-    rules: Option<RulesVersion>,
-    /// Later ones may be in use.
-    doubts_rules: bool,
+    /// As far as this router has heard.
+    version: Version,
     /// `None` unless the node serves.
     shard_map: Option<ShardMap>,
 }
@@ -45,9 +43,7 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
-            // After a pause, this thread may run before the core has raised the doubt.
-            doubts_rules: !shared.core_is_alive(now) || shared.is_version_in_doubt(),
-            rules: shared.version_in_use().map(Version::rules),
+            version: shared.version_in_use(),
         }
     }
 
@@ -186,9 +182,10 @@ impl Admission {
             return Err(Outcome::FORBIDDEN);
         }
         let shard_map = intake.shard_map.as_ref().ok_or(Outcome::UNAVAILABLE)?;
-        if request.is_admissible_under(intake.rules.unwrap_or(RulesVersion::FIRST)) {
+        if request.is_admissible_under(intake.version.rules()) {
             Ok(shard_map.shard_for(request.account))
-        } else if intake.doubts_rules && request.is_admissible_under(RulesVersion::CURRENT) {
+        } else if request.is_admissible_from(intake.version) {
+            // The upgrade may have been finalized just now, and this may be a retry of what another router has passed on.
             Err(Outcome::UNAVAILABLE)
         } else {
             Err(Outcome::INVALID)

@@ -72,11 +72,6 @@ impl Controller {
         self.shared.raise_version_in_use(version);
     }
 
-    /// Says whether that version may have risen unheard. A request that needs a later one is then not `invalid` but `unavailable`.
-    pub fn doubt_version(&self, is_in_doubt: bool) {
-        self.shared.doubt_version(is_in_doubt);
-    }
-
     /// Who has sent most to the next crowded shard, if that is due. One that is no longer crowded is told of nobody.
     pub(crate) fn poll_top_senders(&mut self) -> Option<(ShardId, TopSenders)> {
         let now = self.shared.last_beat();

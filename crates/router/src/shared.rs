@@ -178,7 +178,6 @@ pub struct Shared {
     is_serving: AtomicBool,
     /// Zero until it is known.
     version_in_use: AtomicU16,
-    is_version_in_doubt: AtomicBool,
     /// Set before the node first serves.
     shard_map: Mutex<Option<ShardMap>>,
     /// How many shards that has. It only grows, so this tells a thread whether its copy is old.
@@ -213,7 +212,6 @@ impl Shared {
             period_micros: AtomicU64::new(0),
             is_serving: AtomicBool::new(false),
             version_in_use: AtomicU16::new(0),
-            is_version_in_doubt: AtomicBool::new(false),
             shard_map: Mutex::new(None),
             known_shards: AtomicU64::new(0),
             shard_limit: AtomicU64::new(config.grid.shards.into()),
@@ -254,22 +252,13 @@ impl Shared {
         self.is_serving.load(SeqCst)
     }
 
-    pub(crate) fn version_in_use(&self) -> Option<Version> {
-        Some(Version(self.version_in_use.load(Relaxed))).filter(|it| it.0 != 0)
-    }
-
-    pub(crate) fn is_version_in_doubt(&self) -> bool {
-        self.is_version_in_doubt.load(SeqCst) || self.version_in_use().is_none()
-    }
-
-    pub(crate) fn doubt_version(&self, is_in_doubt: bool) {
-        if self.is_version_in_doubt.load(Relaxed) != is_in_doubt {
-            self.is_version_in_doubt.store(is_in_doubt, SeqCst);
-        }
+    /// The latest version that it has heard to be in use. A later one may be.
+    pub(crate) fn version_in_use(&self) -> Version {
+        Version(self.version_in_use.load(Relaxed)).max(Version::OLDEST)
     }
 
     pub(crate) fn raise_version_in_use(&self, version: Version) {
-        if self.version_in_use() < Some(version) {
+        if self.version_in_use() < version {
             self.version_in_use.store(version.0, Relaxed);
         }
     }

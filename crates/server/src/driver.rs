@@ -172,10 +172,7 @@ impl Driver {
         if self.process.replica().is_some_and(Node::is_losing_member) {
             self.outside.router.expect_surge();
         }
-        // In this order, the doubt ends only once the router has the version that ended it.
-        let is_in_doubt = crate::versions::is_in_doubt();
         self.process.inform(self.outside.router.controller(), net::versions::in_use());
-        self.outside.router.controller().doubt_version(is_in_doubt);
         self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
             self.outside.report_reader.post(self.report(now));
@@ -376,7 +373,7 @@ impl Driver {
             }
             Order::Split(epoch, child, spares, responder) => {
                 let replica = self.process.replica_mut().ok_or(protocol::SplitRefusal::NotServing);
-                responder.respond(replica.and_then(|it| it.split(epoch, child, *spares)));
+                responder.respond(replica.and_then(|it| it.split(Some(epoch), child, *spares)));
             }
             Order::AcceptTime(responder) => {
                 for member in self.process.members().map(Node::member).collect::<Vec<_>>() {

@@ -6,8 +6,8 @@ use std::collections::VecDeque;
 use net::{Server, Terms};
 use protocol::FeedService;
 use storage::{FileDisk, Store};
-use types::feed::{Call, Children, Frontier, Reply, ShardCall};
-use types::{Answer, Class, Slot, Ticket, Version};
+use types::feed::{Call, Frontier, Reply, ShardCall};
+use types::{Answer, Class, Slot, Ticket};
 
 use crate::inbox::{Inbox, Input, Responder};
 
@@ -24,9 +24,6 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
         let Some((store, service)) = found else { return Some(Reply::NoReplica) };
         let Some(store) = store.get() else { return Some(Reply::NotServing) };
         let (frontier, children) = match service {
-            FeedService::Member(_, it) | FeedService::Displaced(_, it) if may_be_overlooked(&it) => {
-                return Some(Reply::NotServing);
-            }
             FeedService::Member(frontier, children) => (frontier, children),
             FeedService::NotNow => {
                 return Some(if store.has_feed() { Reply::NotServing } else { Reply::Off });
@@ -57,11 +54,6 @@ pub(crate) fn add_to(server: Server, archiver: Option<String>, inbox: Inbox) -> 
         });
         Some(reply.naming(children))
     })
-}
-
-/// A reader that knows nothing of children is turned away by its version, but only once this process has heard which is in use.
-fn may_be_overlooked(children: &Children) -> bool {
-    !children.splits.is_empty() && net::versions::in_use() < Some(Version::SPLITS)
 }
 
 /// A replica that has lost its place gives the blocks that it has, and for all else sends the reader to the members.

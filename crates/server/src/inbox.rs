@@ -80,7 +80,7 @@ pub(crate) enum Order {
     AcceptTime(Responder<()>),
     FindSuccessor(Responder<()>),
     /// The only epoch in which it holds, the child's number, and the spares that it should get.
-    Split(Option<Epoch>, ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),
+    Split(Epoch, ShardId, Box<types::NodeSet>, Responder<Result<(), protocol::SplitRefusal>>),
     CancelSplit(Responder<()>),
     /// It is answered with whether a replica of that shard has taken it.
     GiveUp(MemberId, Epoch, Responder<bool>),

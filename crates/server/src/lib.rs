@@ -44,4 +44,4 @@ mod versions;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use start::run;
-pub use versions::{GREETING_LASTS, check_version, watch_version};
+pub use versions::{check_version, watch_version};

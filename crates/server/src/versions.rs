@@ -5,7 +5,7 @@
 
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 use std::{fs, thread};
 
 use config::Cluster;
@@ -25,30 +25,12 @@ const COPY_OF_MARK: &str = "version-copy";
 
 /// How often a router or an edge greets one node. The nodes must not forget an edge if one greeting fails.
 const GREET_EVERY: Duration = Duration::from_secs(2);
-/// The same until it has learned the version in use, without which a router admits only what every version has, and
-/// after a greeting has failed during an upgrade.
+/// The same until it has learned the version in use, without which a router admits only what every version has.
 const GREET_AT_FIRST_EVERY: Duration = Duration::from_millis(250);
-/// For this long after a greeting, a router may say that the upgrade is not finalized. So finalizing waits this long for a router
-/// that it cannot reach.
-pub const GREETING_LASTS: Duration = Duration::from_secs(4);
 /// How long a greeting may take.
 const GREETING_TIMEOUT: Duration = Duration::from_millis(500);
 /// So many are greeted at once by a program that starts, as some may be down.
 const GREETED_AT_START: usize = 3;
-
-/// When a router or an edge began its last greeting that told it a version, or else its first.
-static GREETED: Mutex<Option<Instant>> = Mutex::new(None);
-
-/// Whether the upgrade may have been finalized since a greeting that is over `span` old.
-fn has_no_news_for(span: Duration) -> bool {
-    net::versions::in_use() < Some(Version::CURRENT)
-        && GREETED.lock().expect("a panic stops the process").is_some_and(|it| it.elapsed() > span)
-}
-
-/// Whether finalizing may have ended without this router.
-pub(crate) fn is_in_doubt() -> bool {
-    has_no_news_for(GREETING_LASTS)
-}
 
 /// Fails if this program cannot work in the folder of `me`, or in its cluster. It comes before anything is written.
 pub(crate) fn check_at_start(
@@ -59,7 +41,9 @@ pub(crate) fn check_at_start(
     if me.is_router() {
         return Ok(check_version(cluster, credentials)?);
     }
-    read_mark(&cluster.node(me).data_dir).map_or(Ok(()), net::versions::take_up)?;
+    // Only the voters know whether a cluster of an earlier version has been migrated.
+    let mark = read_mark(&cluster.node(me).data_dir).filter(|&it| it >= Version::OLDEST);
+    mark.map_or(Ok(()), net::versions::take_up)?;
     Ok(arbiter::check_release(cluster, credentials)?)
 }
 
@@ -113,8 +97,7 @@ pub(crate) fn start_watch(cluster: Cluster, credentials: Credentials, inbox: Inb
 pub fn watch_version(cluster: &Cluster, credentials: &Credentials) -> WrongRelease {
     let mut follower = cluster.follow();
     loop {
-        let knows = net::versions::in_use().is_some() && !has_no_news_for(GREET_EVERY);
-        thread::sleep(if knows { GREET_EVERY } else { GREET_AT_FIRST_EVERY });
+        thread::sleep(if net::versions::in_use().is_some() { GREET_EVERY } else { GREET_AT_FIRST_EVERY });
         if let Err(why) = greet_some(1, follower.look(), credentials) {
             return why;
         }
@@ -137,10 +120,7 @@ fn greet_some(count: usize, cluster: &Cluster, credentials: &Credentials) -> Res
                 Connection::greeting_of(address.resolve().ok()?, &identity, terms, &credentials).ok()?.in_use
             }
         });
-    let (began, told) = (Instant::now(), net::first_answer(greetings, GREETING_TIMEOUT));
+    let told = net::first_answer(greetings, GREETING_TIMEOUT);
     // A node that has been away may tell of an earlier version than is known.
-    told.max(net::versions::in_use()).map_or(Ok(()), net::versions::take_up)?;
-    let mut greeted = GREETED.lock().expect("a panic stops the process");
-    *greeted = greeted.filter(|_| told.is_none()).or(Some(began));
-    Ok(())
+    told.max(net::versions::in_use()).map_or(Ok(()), net::versions::take_up)
 }

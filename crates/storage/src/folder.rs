@@ -52,7 +52,7 @@ impl<D: Disk> Folder<D> {
 
     /// The same for the version of a configuration.
     pub fn check_version(&self, found: Version) -> Result<(), StoreError> {
-        Versions::CURRENT
+        Versions::READABLE
             .expect(found)
             .map_err(|why| StoreError::WrongRelease { folder: self.describe(ROOT), why })
     }

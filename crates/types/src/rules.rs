@@ -5,7 +5,7 @@
 
 use crate::{
     Budgets, CardRequest, Event, Exception, Instruction, Kind, Outcome, Request, Resolution, Resolving,
-    RulesVersion, Unwrapped,
+    RulesVersion, Unwrapped, Version,
 };
 
 impl RulesVersion {
@@ -81,8 +81,8 @@ impl<'a> Request<'a> {
 
     /// Whether a router may pass it on, after [its own rewriting](Self::sent_by), while the cluster uses these `rules`.
     ///
-    /// It must be valid, and still fit in a log once it is [for a retry only](Self::for_retry_only). And every release that knows
-    /// these rules must decide it alike. An event must [name its purchase](crate::RequestId::if_given), whoever sends it.
+    /// It must be valid, and still fit in a log once it is [for a retry only](Self::for_retry_only). An event must
+    /// [name its purchase](crate::RequestId::if_given), whoever sends it.
     #[inline(always)]
     pub fn is_admissible_under(&self, rules: RulesVersion) -> bool {
         self.is_plain_authorization() || self.is_admissible_in_general(rules)
@@ -93,15 +93,12 @@ impl<'a> Request<'a> {
         let longest = self.payload.len() + usize::from(self.kind.0 & Kind::ANNOTATED == 0);
         longest <= Self::MAX_PAYLOAD_BYTES
             && self.is_valid_in_general(rules)
-            && !self.divides_releases(rules)
             && (self.kind.base() != Kind::EVENT || self.id.if_given().is_some())
     }
 
-    /// Under the first rules, release 0.3 takes an exception with the reason `moved`, and 0.2 does not.
-    fn divides_releases(self, rules: RulesVersion) -> bool {
-        let reason = || Some(Exception::parse(&self.unwrapped()?.request)?.reason);
-        (rules, self.kind.base()) == (RulesVersion::FIRST, Kind::EXCEPTION)
-            && reason() == Some(Outcome::MOVED)
+    /// Whether it is admissible under the version `in_use`, or may become so when that rises.
+    pub fn is_admissible_from(&self, in_use: Version) -> bool {
+        (in_use.0..=Version::CURRENT.0).any(|it| self.is_admissible_under(Version(it).rules()))
     }
 }
 
@@ -130,16 +127,17 @@ mod tests {
     }
 
     #[test]
-    fn what_release_0_2_calls_invalid_is_admitted_only_under_later_rules() {
+    fn a_request_may_yet_be_admitted_only_if_the_version_in_use_or_a_later_one_takes_it() {
         let [first, second] = &mut [Vec::new(), Vec::new()];
-        let moved = Exception::new(Event::new(Step::P01, EventClass::Advice, 5), Outcome::MOVED);
-        let named = Annotations { merchant_name: "x", ..Annotations::default() };
-        for odd in
-            [moved.request(AccountId(1), RequestId(7), first), request(1, &[]).annotate(&named, second)]
-        {
-            assert_eq!(logged(odd, "till", RulesVersion::FIRST), None);
-            assert!(logged(odd, "till", RulesVersion::SPLITS).is_some());
-        }
+        let new_in_16 = Resolving::list(0).request(AccountId(1), RequestId(1), first);
+        let resolution = Resolution { key: crate::ExceptionKey(2), choice: crate::Choice::Dismiss };
+        let gone_in_16 = resolution.request(Some(AccountId(1)), RequestId(1), second);
+        let from = |it: Request| [Version::SPLITS, Version::CHECKED].map(|from| it.is_admissible_from(from));
+        assert!(!new_in_16.is_admissible_under(RulesVersion::SPLITS));
+        assert_eq!(
+            [new_in_16, gone_in_16, request(29, &[])].map(from),
+            [[true; 2], [true, false], [false; 2]]
+        );
     }
 
     #[test]

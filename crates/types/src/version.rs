@@ -2,7 +2,15 @@
 //!
 //! One number covers all that processes say to each other and keep on their disks, and the ledger's rules. A release speaks its own
 //! version and those back to [`Version::OLDEST`]. It uses nothing of a version until the cluster's record has that as the version in use,
-//! so until then any process can go back. `docs/operating/upgrading.md` has the rules, U1 to U4.
+//! so until then any process can go back. It opens what any version has stored.
+//!
+//! - **U1.** The version rises in two swaps of the cluster's record. The first notes that it is being raised. Once every voter has
+//!   stored that, a survey must find every process able to follow. The second then raises it, or else removes the note.
+//! - **U2.** Every reply of a voter says what its record has. A program stops if it does not speak the version in use, and does not
+//!   join a cluster that is being raised to one that it lacks. So a process that goes back is either found by the survey or kept out.
+//! - **U3.** A shard's configuration has a version, whose rules decide every entry of that epoch. It rises with the first epoch whose
+//!   members have all reported the new one, and never falls. Each entry names its rules, so a replay decides alike.
+//! - **U4.** A process reports a new version only after it has written that in its folder, where the old program refuses it.
 
 use std::fmt;
 
@@ -19,14 +27,22 @@ impl Version {
     pub const CURRENT: Self = Self::RELEASE_0_5;
     /// The previous release's.
     pub const PREVIOUS: Self = Self::CHECKED;
-    /// The oldest that this release speaks. A cluster of the previous release may never have been finalized.
-    pub const OLDEST: Self = Self(14);
+    /// The oldest under which this release serves. Logs and configurations of earlier versions are only read.
+    pub const OLDEST: Self = Self::PREVIOUS;
+    /// The first that had this number. Earlier folders have another layout, which only the crate `legacy` reads.
+    pub const FIRST: Self = Self(14);
     /// The first under which a shard can be split.
     pub const SPLITS: Self = Self(15);
     /// The first whose entries are decided by [`RulesVersion::CHECKED`].
     pub const CHECKED: Self = Self(16);
     /// The first whose entries are decided by [`RulesVersion::RELEASE_0_5`].
     pub const RELEASE_0_5: Self = Self(17);
+
+    /// The version in use once a stopped cluster that had this one is migrated. No earlier release speaks it, so none can serve
+    /// beside the migrated processes.
+    pub fn once_migrated(self) -> Self {
+        if self < Self::OLDEST { Self::CURRENT } else { self }
+    }
 
     /// The rules that decide a shard's entries under this version.
     pub fn rules(self) -> RulesVersion {
@@ -65,9 +81,9 @@ impl Versions {
     /// This release's.
     pub const CURRENT: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
     /// The previous release's.
-    pub const PREVIOUS: Self = Self { oldest: Version::OLDEST, newest: Version::PREVIOUS };
+    pub const PREVIOUS: Self = Self { oldest: Version::FIRST, newest: Version::PREVIOUS };
     /// Those whose logs and configurations this release reads.
-    pub const READABLE: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
+    pub const READABLE: Self = Self { oldest: Version::FIRST, newest: Version::CURRENT };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {
@@ -111,8 +127,8 @@ pub enum WrongRelease {
     )]
     TooOld { speaks: Versions, in_use: Version },
     #[error(
-        "the cluster uses version {in_use}, but this program speaks only {speaks}; upgrade one release at a time, and run \
-         `clockwork upgrade --finalize` after each"
+        "the cluster uses version {in_use}, but this program speaks only {speaks}; first run `clockwork upgrade --finalize` \
+         with release 0.4 on every host, or else stop the whole cluster and run `clockwork migrate`"
     )]
     TooNew { speaks: Versions, in_use: Version },
     #[error(

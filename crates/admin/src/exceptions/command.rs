@@ -6,7 +6,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, ArchiveError, Settlement};
 use client::Reply;
-use types::{AccountId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode};
+use types::{
+    AccountId, CardId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode, UpgradeState,
+};
 
 use super::Case;
 use crate::bulk::{Sender, patiently};
@@ -25,13 +27,14 @@ struct Attempt<'a> {
     ending: Option<Ending>,
 }
 
-/// Whether the cluster's rules have the command, as they have once the upgrade from release 0.3 is finalized.
+/// Whether the upgrade to this release is finalized, by the word of one shard.
 pub fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
-    let read = Resolving::list(0);
-    let replies = sender.settle_once([&read], |client, it| {
-        client.send(it.request(AccountId(0), client.new_id(), &mut Vec::new()))
-    })?;
-    Ok(replies[0].outcome() != Outcome::INVALID)
+    let replies = sender.settle(
+        &[CardId(0)],
+        |_| 0,
+        |client, _, &it| client.send(UpgradeState::request(it, &mut [0; _])),
+    )?;
+    Ok(UpgradeState::from_balance(replies[0].decision.balance).is_finalized())
 }
 
 /// Has each case's shard do as chosen. The feed then has whichever choice stands.

@@ -11,7 +11,7 @@ use storage::StoreError;
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its fields are")]
 pub enum MigrateError {
-    #[error("the cluster is running, as a process has locked {}; stop every node and spare, the arbiter and `clockwork dev` first", .0.display())]
+    #[error("the cluster is running, as a process has locked {}; stop every process and `clockwork dev` first", .0.display())]
     Running(PathBuf),
     #[error("cannot read {} ({}); check the disk and the folder's permissions", .0.display(), .1)]
     Unreadable(PathBuf, io::Error),

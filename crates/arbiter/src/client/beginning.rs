@@ -68,7 +68,7 @@ impl Proposers {
     }
 
     fn first_value(&self, configurations: &[Configuration]) -> Bytes {
-        let version = configurations.iter().map(|it| it.version).max().unwrap_or_default();
+        let version = configurations.iter().map(|it| it.version).max().unwrap_or_default().once_migrated();
         tagged::encode(&ClusterRecord::first(self.cluster().grid, version)).into()
     }
 

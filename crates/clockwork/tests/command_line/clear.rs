@@ -253,7 +253,7 @@ fn a_resolution_that_was_interrupted_stays_open_until_it_is_run_again() {
 #[test]
 fn resolutions_from_before_an_upgrade_is_finalized_bind_every_sender_afterward() {
     let layout = Layout::small(Grid::new(2, 2)).with_feed().set("archive", "archive");
-    let previous = env::var_os("CLOCKWORK_0_3").expect("`cargo xtask test` builds the previous release");
+    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
     let mut harness =
         Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
     harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();

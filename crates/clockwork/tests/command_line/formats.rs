@@ -81,10 +81,14 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
     if is_writing() {
         write_cluster();
     }
-    for version in (Version::OLDEST.0..=Version::CURRENT.0).map(Version) {
+    for version in (Version::FIRST.0..=Version::CURRENT.0).map(Version) {
         let (folder, expected) = unpack(&folder_of(version).join("cluster.tar.xz"));
         clockwork(folder.path(), "backup --verify backup").exits(0);
         assert_eq!(look_up(folder.path()), expected["archive"]);
+        if version < Version::OLDEST {
+            clockwork(folder.path(), "arbiter --name arbiter0").fails_with("`clockwork migrate`");
+            clockwork(folder.path(), "migrate").exits(0).says("Migrated arbiter0");
+        }
         let harness = Harness::restored(folder.path());
         for (request, first) in expected["answers"].as_object().unwrap() {
             let again = harness.decide(request).json();
@@ -96,6 +100,7 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
         assert!(with_bare_numbers(&feed(&harness)).starts_with(&earlier));
         harness.decide("authorize --account 100 --amount 1").exits(0);
         harness.run("archive --to archive --until-now").exits(0);
+        harness.run("upgrade --finalize --seconds 60").exits(0);
         // A folder that cannot be read would be mended from the others, and so go unnoticed.
         for process in harness.local().processes() {
             assert!(!harness.local().log(process).contains("damaged"), "{process:?}");

@@ -319,7 +319,7 @@ fn a_gap_that_hides_a_split_is_a_gap_in_the_child_too_and_the_child_is_archived_
 
 #[test]
 fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_stop() {
-    let previous = env::var_os("CLOCKWORK_0_2").expect("`cargo xtask test` builds the previous release");
+    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
     let layout = layout(1).with_voters(3);
     let mut harness =
         Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
@@ -369,9 +369,9 @@ fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_s
     harness.run("archive --to out --until-now").exits(0);
     assert_eq!((feed.len(), archived(&archive).unwrap().1), (24, positions_through(Slot::NEVER, &feed)));
     harness.run("backup --to saved").exits(0);
-    for line in ["lookup --archive out --account 1", "backup --verify saved"] {
-        start_old(line).wait_for("which this release cannot read");
-    }
+    let refusal = old("backup --verify saved").output().unwrap();
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("release"), "{refusal:?}");
+    assert_eq!(refusal.status.code(), Some(1));
 }
 
 /// One shard, whose only spare cannot be a replica.

@@ -15,8 +15,6 @@ pub struct Duty {
     noted_at: Moment,
     /// When it last tried its disk for want of anything to write down.
     probed_at: Moment,
-    /// Since when it has been called in vain, and whether it has said so.
-    stranded: Option<(Moment, bool)>,
 }
 
 impl Duty {
@@ -38,13 +36,6 @@ impl Duty {
     /// Notes whether a skip is due that had to wait.
     pub fn set_owes_skip(&mut self, is_owed: bool) {
         self.has_begun = !is_owed;
-    }
-
-    /// Takes whether it is called but cannot follow the log. Returns true once, when that has lasted.
-    pub fn has_become_stranded(&mut self, cx: &Context, is_stranded: bool) -> bool {
-        self.stranded = is_stranded.then(|| self.stranded.unwrap_or((cx.awake, false)));
-        let lasting = self.stranded.as_mut().filter(|(since, _)| cx.since(*since) >= cx.timing.hung);
-        lasting.is_some_and(|(_, is_told)| !std::mem::replace(is_told, true))
     }
 
     pub fn is_evidence_due(&self, cx: &Context) -> bool {

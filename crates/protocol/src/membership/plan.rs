@@ -255,9 +255,10 @@ impl<'a> View<'a> {
         configuration
     }
 
-    /// Rule U3: the version of an epoch with these `members`. It rises once each of them has taken up a newer one.
+    /// Rule U3: the version of an epoch with these `members`. It rises once each of them has taken up a newer one. A migrated
+    /// shard leaves its old version with its first epoch.
     fn version_for(&self, members: ReplicaSet) -> Version {
-        let old = self.configuration.version;
+        let old = self.configuration.version.max(Version::OLDEST);
         let taken_up = members.iter().map(|it| self.report(it).map_or(old, |report| report.version));
         taken_up.min().map_or(old, |common| common.max(old))
     }
@@ -587,7 +588,7 @@ impl<'a> View<'a> {
         let mut first_old_loss =
             old.first_old_loss.iter().chain(dropped).find(|it| it.loss.is_some()).cloned();
         let is_later_loss = |it: &&Ended| it.loss.is_some() && first_old_loss.as_ref() != Some(it);
-        let later = dropped.iter().filter(|_| old.version >= Version::CHECKED).filter(is_later_loss);
+        let later = dropped.iter().filter(is_later_loss);
         let mut later_old_losses: Vec<_> = old.later_old_losses.iter().chain(later).cloned().collect();
         let mut ended = kept.to_vec();
         // Only an accepted loss can take a log back behind an earlier cut.

@@ -22,7 +22,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{ClosedStretch, Configuration, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
+use types::{ClosedStretch, Configuration, Epoch, Place, Point, ReplicaId, ReplicaSet, Slot};
 
 use crate::membership::plan::View;
 use crate::transport::datagram::{Report, Standing};
@@ -192,7 +192,6 @@ impl View<'_> {
         let could_follow =
             |it: &Report| it.standing.durable().is_some() && (members.replicas() - it.hears).is_empty();
         self.stranded.witnesses().contains(witness)
-            && self.configuration.version >= Version::CHECKED
             && self.configuration.retired.contains_key(&witness)
             && self.copies(members) < self.min_copies()
             && self.disk_report(witness).is_some_and(could_follow)

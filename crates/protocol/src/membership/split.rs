@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Configuration, Ended, Grid, NodeSet, ReplicaId, ReplicaSet, ShardId, Split, Splitting, Version};
+use types::{Configuration, Ended, Grid, NodeSet, ReplicaId, ReplicaSet, ShardId, Split, Splitting};
 
 use crate::membership::plan::{Plan, View};
 use crate::transport::datagram::Standing;
@@ -53,8 +53,6 @@ impl SplitOrder {
 pub enum SplitRefusal {
     #[error("this process does not serve the shard just now")]
     NotServing,
-    #[error("the shard still uses version {0}; run `clockwork upgrade --finalize` first")]
-    OldVersion(Version),
     #[error("a replica of the shard is away or is being replaced; wait until the shard is whole")]
     NotWhole,
     #[error("the shard has too few buckets to be split again")]
@@ -136,7 +134,6 @@ impl View<'_> {
         let seated = self.seat(BTreeMap::new(), self.free_spares().filter(is_allowed));
         let (needed, found) = (self.sets_in_files(), seated.len() as u8);
         let refusals = [
-            (old.version < Version::SPLITS).then_some(SplitRefusal::OldVersion(old.version)),
             old.splitting.as_ref().map(|it| SplitRefusal::Busy(it.child)),
             (!is_new).then_some(SplitRefusal::BadNumber(child)),
             old.buckets().middle().is_none().then_some(SplitRefusal::TooSmall),

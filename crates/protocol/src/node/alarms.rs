@@ -47,6 +47,7 @@ impl Node {
             Role::Joiner(_) => ledger.recorded_through(),
             Role::Sealed => Default::default(),
         };
+        // A log that has just been migrated has no records.
         if self.configuration.as_ref().is_some_and(|it| it.version < Version::CHECKED) {
             ledger.forget_decided_through(checked.min(ledger.applied().slot));
         }

@@ -6,12 +6,12 @@
 
 use storage::Job;
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, ReplicaSet, ShardId, Version};
+use types::{Configuration, Epoch, Point, ReplicaSet, ShardId};
 
 use super::{CatchUp, LocalCopy, Node, Rebuild, Role, ShardState};
 use crate::membership::{keep, retirement};
 use crate::ordering::interim;
-use crate::transport::datagram::{Report, Standing};
+use crate::transport::datagram::Report;
 use crate::{Action, Event, Now, Unhealthy};
 
 impl Node {
@@ -124,7 +124,6 @@ impl Node {
         let reports = || sources.iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let Some(committed): Option<Point> = reports().map(|report| report.committed).max() else { return };
         let reach = reports().map(|report| report.log_from).min().unwrap_or_default();
-        let is_called = reports().any(|report| report.needs_copies && report.standing != Standing::Open);
         let (ShardState::Loaded(LocalCopy::Witness(witness), Role::Joiner(_)), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)
         else {
@@ -145,14 +144,6 @@ impl Node {
                 witness.skip_as_retired(&mut self.cx, configuration, held);
             }
             return;
-        }
-        let is_stranded = configuration.version < Version::CHECKED
-            && is_called
-            && end < reach
-            && !self.can_replace
-            && configuration.listed().contains(self.cx.me());
-        if self.duty.has_become_stranded(&self.cx, is_stranded) {
-            self.cx.tell(Event::StretchStranded { end });
         }
         let committed = retirement::gap(configuration).filter(|gap| reach <= gap.slot).unwrap_or(committed);
         let has_reason = self.duty.owes_skip() || reach > end || witness.is_half_full();

@@ -5,11 +5,11 @@
 //! and fetched like the rest of the log, and every replay is held to it. Nothing is recorded before it is matched, or a wrong
 //! replica could make the log contradict the sound ones.
 //!
-//! A result is *checked*, and may leave, once every member has synced its record. Before version 16, a match is enough.
+//! A result is *checked*, and may leave, once every member has synced its record.
 
 use std::collections::{BTreeMap, VecDeque};
 
-use types::{Configuration, Decided, Digest, ReplicaId, Slot, Version};
+use types::{Configuration, Decided, Digest, ReplicaId, Slot};
 
 use crate::Disagreement;
 
@@ -34,13 +34,13 @@ pub struct Agreement {
 impl Agreement {
     /// For the member `me`, as the epoch of `configuration` begins.
     pub fn new(configuration: &Configuration, me: ReplicaId) -> Self {
-        let (members, has_records) = (configuration.member_set(), configuration.version >= Version::CHECKED);
+        let members = configuration.member_set();
         let is_first = members.replicas().iter().next() == Some(me);
         Self {
             applied: members.replicas().iter().map(|it| (it, None)).collect(),
             unmatched: BTreeMap::new(),
-            unrecorded: (has_records && is_first && !configuration.is_interim()).then(VecDeque::new),
-            needs_record: has_records && (members.len() > 1 || configuration.settings.min_copies > 1),
+            unrecorded: (is_first && !configuration.is_interim()).then(VecDeque::new),
+            needs_record: members.len() > 1 || configuration.settings.min_copies > 1,
             cut: configuration.last_cut().slot,
         }
     }

@@ -143,8 +143,6 @@ struct Context {
     strays: Vec<(ShardId, Pending)>,
     /// Whether a split has ever been heard of. Until then no result can be `moved`.
     knows_of_splits: bool,
-    /// Whether every replica returns padded datagrams.
-    tries_paths: bool,
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
@@ -273,7 +271,6 @@ impl Forwarder {
             split_news: BTreeMap::new(),
             strays: Vec::new(),
             knows_of_splits: false,
-            tries_paths: false,
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
@@ -582,11 +579,6 @@ impl Forwarder {
     /// Hands over every verdict that is ready, with its results.
     pub fn poll_verdicts(&mut self, sink: impl FnMut(Verdict, &[u8])) {
         self.cx.verdicts.drain(sink);
-    }
-
-    /// Takes up news of the version in use.
-    pub fn learn_version(&mut self, version: types::Version) {
-        self.cx.tries_paths |= version >= types::Version::CHECKED;
     }
 
     /// Whether it can get requests decided for some shard.

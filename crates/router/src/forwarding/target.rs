@@ -282,7 +282,7 @@ impl Target {
             return false;
         };
         // An attempt is lost only if the replica has replied since, and has had the time to return it.
-        if cx.tries_paths && self.heard_at > self.tried_at + session.delay().unwrap_or_default() * 2 {
+        if self.heard_at > self.tried_at + session.delay().unwrap_or_default() * 2 {
             let is_lost = self.trial.is_open();
             if self.trial.begin(cx.awake, &cx.timing) {
                 self.trial.lose(is_lost.into());

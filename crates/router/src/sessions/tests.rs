@@ -158,18 +158,16 @@ fn beyond_the_budget_for_buffers_the_holder_who_has_most_loses_connections() {
 }
 
 #[test]
-fn a_request_of_a_later_version_is_invalid_only_while_the_version_in_use_is_beyond_doubt() {
+fn a_request_that_no_version_takes_is_invalid_however_long_the_core_has_been_silent() {
     let (mut sessions, mut message) = (sessions(ConnectionLimits::default()), Outbox::default());
-    message.push(Tag(0), &types::Resolving::list(0).request(AccountId(1), RequestId(1), &mut Vec::new()));
+    let of_nothing =
+        Request { kind: Kind::CREDIT, id: RequestId(1), account: AccountId(1), amount: 0, payload: &[] };
+    message.push(Tag(0), &of_nothing);
     let _gateway = connect(&mut sessions, "issuer", message.unsent());
     let shared = Arc::clone(&sessions.shared);
     shared.beat(Moment(0), Duration::ZERO, Some(types::ShardMap::new(types::HashKey::NONE, 1)));
-    shared.raise_version_in_use(types::Version::PREVIOUS);
-    for (is_in_doubt, so_far) in [(false, (1, 0)), (true, (1, 1)), (false, (2, 1))] {
-        shared.doubt_version(is_in_doubt);
-        sessions.advance(Moment(0), &mut Nothing, &mut Nothing);
-        assert_eq!((shared.stats().invalid, shared.stats().unavailable), so_far);
+    for (millis, so_far) in [(0, 1), (500, 2)] {
+        sessions.advance(Moment(0) + Duration::from_millis(millis), &mut Nothing, &mut Nothing);
+        assert_eq!((shared.stats().invalid, shared.stats().unavailable), (so_far, 0));
     }
-    sessions.advance(Moment(0) + Duration::from_millis(500), &mut Nothing, &mut Nothing);
-    assert_eq!((shared.stats().invalid, shared.stats().unavailable), (2, 2), "the core has been silent");
 }

@@ -294,12 +294,10 @@ enum Request {
     GiveUp(MemberId, Epoch),
     Release,
     Space,
-    Split(ShardId, #[serde(with = "types::node_list")] NodeSet),
     CancelSplit,
     KnownSpares,
-    /// From version 16 on: a `Split` that holds only in this epoch.
+    /// The order holds only in this epoch.
     SplitIn(Epoch, ShardId, #[serde(with = "types::node_list")] NodeSet),
-    /// From version 16 on.
     UnreachedVoters,
 }
 
@@ -418,7 +416,7 @@ pub fn raise_budgets(cluster: &Cluster, process: NodeId, budgets: Budgets) -> Re
     })
 }
 
-/// What the host of a node or a spare has left. It needs [`Version::SPLITS`], as do the next three.
+/// What the host of a node or a spare has left.
 pub fn space(cluster: &Cluster, process: NodeId) -> Result<Space, AdminError> {
     Line::to(cluster, process)?.call(&Request::Space, |reply| match reply {
         Reply::Space(space) => Some(space),
@@ -443,12 +441,7 @@ pub fn split(
     child: ShardId,
     spares: NodeSet,
 ) -> Result<(), AdminError> {
-    let request = if parent.version < Version::CHECKED {
-        Request::Split(child, spares)
-    } else {
-        Request::SplitIn(parent.epoch, child, spares)
-    };
-    order(cluster, member, &request)
+    order(cluster, member, &Request::SplitIn(parent.epoch, child, spares))
 }
 
 /// Has a member end its epoch, and with it any split that its shard prepares or has been asked for. Repeat this likewise.

@@ -102,9 +102,8 @@ impl AdminService {
                 arbiter::connect(&self.directory.cluster(), self.credentials.clone()).unreached(),
             )),
             Request::KnownSpares => Some(Reply::KnownSpares(self.directory.grid().spares)),
-            Request::Split(child, spares) | Request::SplitIn(_, child, spares) => {
+            Request::SplitIn(epoch, child, spares) => {
                 tracing::info!("{operator} asks for a split, whose child is to be shard {}", child.0);
-                let epoch = if let Request::SplitIn(epoch, ..) = request { Some(epoch) } else { None };
                 let outcome = self.ask(|done| Order::Split(epoch, child, Box::new(spares), done))?;
                 Some(outcome.map_or_else(|why| Reply::Refused(why.to_string()), |()| Reply::Done))
             }

@@ -4,6 +4,7 @@
 //! Both files are filled with zeros beforehand. So a sync writes no metadata, and a disk that fills up later does not matter.
 
 mod frames;
+mod migration;
 mod receipt;
 #[cfg(test)]
 mod tests;
@@ -15,9 +16,10 @@ use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 pub use frames::{Contents, FORMAT, Snapshot, decode, encode};
+pub use migration::{migrate, stored_version};
 use receipt::Receipts;
 use register::{Chain, ChainState, DiskId, Life, VoterId, forebears};
-use types::{ClusterId, Digest, Incarnation, Versions, tagged};
+use types::{ClusterId, Digest, Incarnation, Version, Versions, tagged};
 
 use crate::ArbiterError;
 
@@ -57,6 +59,16 @@ impl Log {
         voter: VoterId,
         shards: u64,
     ) -> Result<Self, ArbiterError> {
+        Self::open_any_of(Versions::CURRENT, folder, cluster, voter, shards)
+    }
+
+    fn open_any_of(
+        versions: Versions,
+        folder: &Path,
+        cluster: ClusterId,
+        voter: VoterId,
+        shards: u64,
+    ) -> Result<Self, ArbiterError> {
         let failed = |error| ArbiterError::Disk(folder.into(), error);
         let (lock, paths) = (Lock::take(folder)?, FILES.map(|name| folder.join(name)));
         let bytes = [read(&paths[0]).map_err(failed)?, read(&paths[1]).map_err(failed)?];
@@ -79,10 +91,7 @@ impl Log {
                 (1, 0, DiskId(rand::random()), Vec::new())
             }
         };
-        let of_cluster = states.iter().rfind(|it| it.chain == Chain::Cluster);
-        if let Some(versions) = of_cluster.and_then(|it| it.record.as_ref()?.versions()) {
-            Versions::CURRENT.expect(versions.version_in_use)?;
-        }
+        version_in(&states).map_or(Ok(()), |it| versions.expect(it))?;
         let capacity = LEAST_BYTES + shards * BYTES_PER_SHARD;
         let files =
             [create(&paths[0], capacity).map_err(failed)?, create(&paths[1], capacity).map_err(failed)?];
@@ -163,6 +172,11 @@ impl Log {
         self.offset += frame.len() as u64;
         self.files[self.file].sync_data()
     }
+}
+
+fn version_in(states: &[ChainState]) -> Option<Version> {
+    let of_cluster = states.iter().rfind(|it| it.chain == Chain::Cluster)?;
+    Some(of_cluster.record.as_ref()?.versions()?.version_in_use)
 }
 
 /// Adds `state` to a digest that lacks it, or takes it out of one that has it.

@@ -243,7 +243,6 @@ impl Upgrade<'_> {
     }
 
     fn wait_until_taken_up(&mut self, state: VersionState) -> anyhow::Result<()> {
-        let mut misses_a_router = false;
         self.args.timeout.until(|| {
             let found = Releases::survey(&self.cluster, &mut self.arbiter)?;
             if let Some(behind) = found.configurations.iter().find(|it| it.version < self.target) {
@@ -259,15 +258,8 @@ impl Upgrade<'_> {
                 bail!("{} has yet to learn of it; see that it reaches the voters and the nodes", behind.name);
             }
             self.report(state, &found, &[]);
-            let is_router = |it: &&Program| self.cluster.routers.iter().any(|router| router.name == it.name);
-            misses_a_router = found.programs.iter().filter(is_router).any(|it| it.newest_version.is_none());
             Ok(())
-        })?;
-        // It may only be cut off, and would refuse the new version's requests as `invalid`.
-        if misses_a_router {
-            std::thread::sleep(server::GREETING_LASTS);
-        }
-        Ok(())
+        })
     }
 
     fn report(&self, state: VersionState, found: &Releases, obstacles: &[String]) {

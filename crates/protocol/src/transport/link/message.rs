@@ -25,7 +25,7 @@ pub enum Message<'a> {
     Requests(u64, u32, &'a [u8]),
     /// From a replica to a router: how that attempt ended.
     Reply(u64, Reply<&'a [u8]>),
-    /// From a replica or a standby to a router: its [`SplitNews`](crate::transport::SplitNews), tagged. Version 14 has no splits.
+    /// From a replica or a standby to a router: its [`SplitNews`](crate::transport::SplitNews), tagged.
     Splits(&'a [u8]),
 }
 

@@ -24,7 +24,8 @@ const LINEUPS: [([bool; 2], bool); 4] =
 #[derive(Clone, Copy, Debug)]
 pub struct Results {
     epochs: u8,
-    version: types::Version,
+    /// Whether a result waits for its record, as Rule 4 demands, and not only for its match.
+    awaits_records: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -61,14 +62,13 @@ pub enum Step {
 }
 
 impl Results {
-    pub const SUITE: [Self; 1] = [Self { epochs: 2, version: types::Version::CHECKED }];
+    pub const SUITE: [Self; 1] = [Self { epochs: 2, awaits_records: true }];
 
     fn begin(&self, state: &mut State, cut: usize, lineup: usize, restarted: [bool; 2]) {
         let (members, has_witness) = LINEUPS[lineup];
         let ids = (0..2).filter(|&it| members[it]).map(id).chain(has_witness.then(|| id(2).as_witness()));
         let configuration = Configuration {
             members: ids.map(|it| (it, Incarnation(1))).collect(),
-            version: self.version,
             ended: vec![Ended {
                 epoch: Epoch(0),
                 cut: Point { slot: Slot(cut as u64), ..Point::default() },
@@ -106,7 +106,7 @@ impl Replica {
 
 impl State {
     /// `Node::check_results`. Whatever is checked leaves at once.
-    fn check(&mut self, me: usize) -> Option<()> {
+    fn check(&mut self, me: usize, awaits_records: bool) -> Option<()> {
         let replica = &mut self.replicas[me];
         let (applied, settled) = (replica.applied.len(), replica.applied.len().min(self.committed));
         let records = || self.log[..settled].iter().flatten().flatten();
@@ -115,7 +115,7 @@ impl State {
         }
         let recorded = records().map(|it| it.slot).max().unwrap_or_default();
         let known = replica.agreement.as_ref()?.applied_by(id(me)).unwrap_or_default();
-        let awaited = replica.decided().find(|it| it.slot > recorded);
+        let awaited = replica.decided().find(|it| it.slot > recorded).filter(|_| awaits_records);
         if applied as u64 > known.0 {
             let news: Vec<_> = replica.decided().filter(|it| it.slot > known.max(recorded)).collect();
             replica.hear(me, Slot(applied as u64), news.clone());
@@ -185,7 +185,7 @@ impl Model for Results {
             }
             Step::Begin(cut, lineup, restarted) => self.begin(&mut next, cut, lineup, restarted),
         }
-        (0..2).for_each(|it| _ = next.check(it));
+        (0..2).for_each(|it| _ = next.check(it, self.awaits_records));
         Some(next)
     }
 
@@ -219,7 +219,7 @@ mod tests {
 
     #[test]
     fn without_records_a_replay_does() {
-        let found = search(Results { version: types::Version::SPLITS, ..Results::SUITE[0] }, 2);
+        let found = search(Results { awaits_records: false, ..Results::SUITE[0] }, 2);
         assert_eq!(found.broken.map(|it| it.0), Some(ONE_RESULT));
     }
 }

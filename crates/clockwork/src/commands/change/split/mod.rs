@@ -17,7 +17,7 @@ use config::Cluster;
 use serde_json::json;
 use server::admin::{self, Shards};
 use tls::Role;
-use types::{Configuration, NodeSet, ShardId, ShardSet, Version};
+use types::{NodeSet, ShardId, ShardSet};
 
 use self::plan::Plan;
 use self::resources::Resources;
@@ -142,11 +142,6 @@ impl Splitter<'_> {
     fn check(&mut self) -> anyhow::Result<(ShardSet, Vec<Reservation>, Shards)> {
         let shards = self.patiently(Self::shards)?;
         let record = self.patiently(Self::record)?;
-        let version = record.versions.version_in_use;
-        ensure!(
-            version >= Version::SPLITS,
-            "the cluster still uses version {version}, which has no splits; run `clockwork upgrade --finalize` first"
-        );
         let named = self.args.shard.iter().copied().map(ShardId);
         if let Some(unknown) = named.clone().find(|&it| !shards.ids().contains(it)) {
             bail!("there is no shard {}; `clockwork status` lists them", unknown.0);
@@ -299,16 +294,15 @@ impl Splitter<'_> {
     /// Returns the shards once each of these splits, whose orders are closed, has either happened or never will.
     ///
     /// A replica may have been asked for a split that is in no configuration yet. That lasts for one epoch, so only a later epoch
-    /// shows that the split is given up. Release 0.3 ends no epoch for that, so its configuration has to do.
+    /// shows that the split is given up.
     fn withdraw(&mut self, splits: &[Reservation]) -> anyhow::Result<Shards> {
         let before = self.patiently(Self::shards)?;
         self.patiently(|it| {
             let shards = it.shards()?;
             let may_happen = |split: &&Reservation| {
                 let pair = before.configuration(split.parent).zip(shards.configuration(split.parent));
-                let is_given_up = pair.is_some_and(|(old, new)| {
-                    new.splitting.is_none() && (new.epoch > old.epoch || it.serves_with_0_3(&shards, new))
-                });
+                let is_given_up =
+                    pair.is_some_and(|(old, new)| new.splitting.is_none() && new.epoch > old.epoch);
                 !is_given_up && !shards.ids().contains(split.child)
             };
             let parents = Vec::from_iter(splits.iter().filter(may_happen).map(|it| it.parent));
@@ -319,19 +313,6 @@ impl Splitter<'_> {
             });
             bail!("shard {} has yet to give up its split; see `clockwork status`", first.0)
         })
-    }
-
-    /// Whether every replica that is a member runs a release before 0.4, and still serves in the epoch of `parent`.
-    fn serves_with_0_3(&self, shards: &Shards, parent: &Configuration) -> bool {
-        let cluster = &self.cluster;
-        let does = |member| {
-            let release = admin::release(cluster, member, admin::CALL_TIMEOUT);
-            release.is_ok_and(|it| !it.speaks.contains(Version::CHECKED))
-                && admin::status(cluster, member)
-                    .is_ok_and(|it| it.is_serving && it.status.epoch == parent.epoch)
-        };
-        let members = members_of(shards, parent.shard) & self.cluster.grid.with_disks();
-        !members.is_empty() && survey(members, does).iter().all(|it| it.1)
     }
 
     fn record(&mut self) -> anyhow::Result<ClusterRecord> {

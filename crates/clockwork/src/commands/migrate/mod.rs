@@ -1,5 +1,7 @@
 //! `clockwork migrate`.
 
+mod voters;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
@@ -26,14 +28,16 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const WAYS: &str = "\
 Take a backup with the old program first, as there is no other way back. Then stop every process.
 
-On one machine:
+A cluster that uses version 14 or 15 (release 0.2 or 0.3, or 0.4 before finalizing), on each host that has a voter:
+  clockwork migrate --cluster cluster.toml
+A cluster of release 0.1, on one machine:
   clockwork migrate --cluster D/cluster.toml
   clockwork dev --dir D
 On several, copy or mount each node's and spare's folder as DIR/r0s0, DIR/spare0 and so on:
   clockwork migrate --cluster cluster.toml --gathered DIR
 and then give each host its folders and the new cluster file.
 
-It can be interrupted, and run again. See docs/operating/migrating.md.";
+It can be interrupted, and run again. See docs/operating/upgrading.md.";
 
 #[derive(Debug, clap::Args)]
 #[command(after_help = WAYS)]
@@ -67,6 +71,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         ),
     }
     let cluster = draft.check(path)?;
+    if old.is_none() && args.gathered.is_none() && voters::migrate(args, &cluster)? {
+        return Ok(ExitCode::SUCCESS);
+    }
     // `dev` locks the folder of the cluster file, and the old arbiter its own.
     let beside = std::path::absolute(path)?.with_file_name("");
     let folders = iter::once(beside.clone()).chain(old.iter().map(|old| beside.join(old.folder())));
@@ -275,9 +282,7 @@ fn stopped(cluster: &Cluster) -> anyhow::Result<Cluster> {
         survey(cluster.grid.with_disks(), listens).into_iter().find(|&(_, listens)| listens)
     {
         let NodeConfig { name, admin, .. } = cluster.node(process);
-        bail!(
-            "the cluster is running, as {name} listens at {admin}; stop every process, and only then gather the folders"
-        );
+        bail!("the cluster is running, as {name} listens at {admin}; stop every process first");
     }
     Ok(cluster.clone())
 }
