@@ -9,20 +9,19 @@ Cause: the run's entry has no `shard_slots`. `not_in_others`, in crates/archive/
 """
 
 import json
-import os
 import subprocess
-import sys
 from pathlib import Path
 
 import duckdb
 from _operating import CONTROL, Ledger, opening, until, verdict
 from lib import give_up, log_to, new_id
+from stored import migrate, stored
 
 
-def archived(place=None, **options):
+def archived(**options):
     """A cluster whose file names an archive, as after `init --archive`."""
     new = Ledger(**options)
-    new.archive = Path(place or new.dir + "/archive")
+    new.archive = Path(new.dir + "/archive")
     Path(new.file).write_text(f'archiver = "settlement"\narchive = "{new.archive}"\n' + new.text)
     return new
 
@@ -45,27 +44,29 @@ def pay(cluster, count=20):
     cluster.settle([(1, new_id(), 1 + n % 20, 10) for n in range(count)])
 
 
-def overlapping_run():
-    runs = manifest(c)["runs"]
+def overlapping_run(cluster):
+    runs = manifest(cluster)["runs"]
     ends = [it["extent"]["slots"][1] for it in runs if it["role"] == "published" and not it.get("staged_as")]
     recent = [it for it in runs if it["role"] == "recent"]
     return ends and recent and recent[0]["extent"]["slots"][0] < ends[-1] and recent[0]["name"]
 
 
-c = archived(shards=2, binary=os.environ.get("CLOCKWORK_0_3") or give_up("it needs $CLOCKWORK_0_3")).up(0)
-c.settle([opening(account, 10**9) for account in range(1, 21)])
-c.cli("archive", "--until-now", check=True)
-for _ in range(4):
-    for name in ("one", "two"):
-        c.procs[name] = subprocess.Popen([c.bin, "archive", "--cluster", c.file, "--file-seconds", "3"], stderr=log_to(f"{c.dir}/{name}.log"))
-    until(lambda: pay(c) or overlapping_run(), 12)
-    c.kill("one")
-    c.kill("two")
-    if run := overlapping_run():
-        break
-else:
+def recipe(old):
+    old.up(0).settle([opening(account, 10**9) for account in range(1, 21)])
+    old.cli("archive", "--until-now", check=True)
+    for _ in range(4):
+        for name in ("one", "two"):
+            old.procs[name] = subprocess.Popen([old.bin, "archive", "--cluster", old.file, "--file-seconds", "3"], stderr=log_to(f"{old.dir}/{name}.log"))
+        until(lambda: pay(old) or overlapping_run(old), 12)
+        old.kill("one")
+        old.kill("two")
+        if run := overlapping_run(old):
+            return run
     give_up("no runs overlap")
-c.bin = os.path.abspath(sys.argv[1])
+
+
+c, run = stored("0.3", recipe, archived, shards=2)
+migrate(c).up(0)
 away = Path(c.dir, "away")
 away.mkdir()
 for file in [] if CONTROL else published(c):

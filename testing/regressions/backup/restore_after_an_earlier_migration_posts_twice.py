@@ -6,34 +6,34 @@ its cut are posted by their advices, at 300 each. The cluster is backed up, and 
 and the second's own authorization arrives late, as a plain request.
 Expected: 300 are given back, and the authorization moves nothing, as before the restore.
 Came: the reversal is refused as `before_upgrade`, and the authorization is debited on top of its advice.
---control: it is restored to two shards. Needs CLOCKWORK_C86CC828 and CLOCKWORK_0_3.
+--control: it is restored to two shards.
 """
 
-import os
 import struct
-import sys
 import time
 
 from _operating import CONTROL, Ledger, opening, verdict
 from lib import give_up, new_id
+from stored import migrate, old_program, stored
 
 
 def event(purchase, kind, amount):
     return 64 + 56, purchase, account, amount, struct.pack("<BHBBqQ", 1, 978, 101, {"advice": 1, "reversal": 2}[kind], 0, 0)
 
 
-c = Ledger(os.environ.get("CLOCKWORK_C86CC828") or give_up("it needs CLOCKWORK_C86CC828"), voters=1, shards=2).up(0)
-on_shard = {answer[1][1] >> 32: number for number, answer in enumerate(c.settle([opening(number, 1000) for number in range(40)]))}
-account, cut = on_shard[0], int(time.time() * 1000)
-time.sleep(3)
-c.ask(1, new_id(), on_shard[1], 1)
-c.kill_all()
-c.bin = os.environ.get("CLOCKWORK_0_3") or give_up("it needs CLOCKWORK_0_3")
-c.cli("migrate", "--currency", 978, check=True)
-c.reread()
-c.up(0).whole().kill_all()
-c.bin = os.path.abspath(sys.argv[1])
-c.up(0).whole().cli("upgrade", "--finalize", check=True)
+def recipe(old):
+    answers = old.up(0).settle([opening(number, 1000) for number in range(40)])
+    on_shard, cut = {answer[1][1] >> 32: number for number, answer in enumerate(answers)}, int(time.time() * 1000)
+    time.sleep(3)
+    old.ask(1, new_id(), on_shard[1], 1)
+    old.kill_all()
+    old.bin = old_program("0.3")
+    migrate(old, "--currency", 978).up(0).whole()
+    return on_shard[0], cut
+
+
+c, (account, cut) = stored("0.1", recipe, Ledger, voters=1, shards=2)
+migrate(c).up(0).whole().cli("upgrade", "--finalize", check=True)
 first, second = new_id(cut + 61_500), new_id(cut + 61_500)
 if (outcomes := [c.ask(*event(it, "advice", 300))[0] for it in (first, second)]) != [1, 1]:
     give_up(f"the advices have the outcomes {outcomes}")

@@ -1,9 +1,9 @@
-"""During an upgrade from 0.2, one request of a gateway makes the replicas disagree, and the shard answers nothing more.
+"""During an upgrade, one request of a gateway makes the replicas disagree, and the shard answers nothing more.
 
-Steps: a cluster of release 0.2 with a spare. Upgrade the voters and r0s0, so that the shard has one replica of each release. With a gateway's certificate, send r0s0 an
+Steps: a cluster of release 0.4 with a spare. Upgrade the voters and r0s0, so that the shard has one replica of each release. With a gateway's certificate, send r0s0 an
 authorization whose merchant's name is there but empty. With --exception, send instead an exception (kind 57) whose reason is 71. Then pay at both nodes for 10 s.
-Expected (UP-1, UP-2, CORE-2): until finalizing, the request is invalid for both releases, and payments go on.
-Came: the new replica carries it out, and the old one calls it invalid. "the replicas of shard 0 disagree, so it answers nothing more".
+Expected (UP-1, UP-2, CORE-2): both releases decide it alike, and payments go on.
+Came, beside 0.2: the new replica carries it out, and the old one calls it invalid. "the replicas of shard 0 disagree, so it answers nothing more".
 Control: the name is "x", or the reason 21.
 """
 

@@ -8,37 +8,30 @@ Came: some accounts have 700 posted beside the whole hold, and then pay 1,400. `
 --control: nothing is lost.
 """
 
-import os
-import re
 import struct
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 from _common import *
 from lib import give_up, key, new_id
+from stored import migrate, stored
 
-ROWS, new = range(1, 25), os.path.abspath(sys.argv[1])
-sys.argv[1] = os.environ.get("CLOCKWORK_C86CC828") or give_up("it needs CLOCKWORK_C86CC828")
-c = Ledger(archive=True, shards=2, voters=1, replace_after_millis=600_000, **CALM).up(0)
-c.start("archive", "--to", c.dir + "/archive")
-holds = {account: new_id() for account in ROWS}
-for account, hold in holds.items():
-    c.cli("open", "--account", account, "--balance", 100_000, "--currency", 978, check=True)
-    if c.ask(6, hold, account, 1000, struct.pack("<I", 10**8))[0] != "ok":
-        give_up("no hold")
-time.sleep(2)
-for process in c.procs.values():
-    process.kill()
-for name in c.procs:
-    c.kill(name)
-c.bin = new
-c.cli("migrate", check=True)
-c.text = Path(c.file).read_text()
-c.voters = re.findall(r"^\[voters\.(\w+)\]", c.text, re.MULTILINE)
-c.books()
-time.sleep(62)
+ROWS = range(1, 25)
+
+
+def recipe(old):
+    old.up(0).start("archive", "--to", old.dir + "/archive")
+    holds = {account: new_id() for account in ROWS}
+    for account, hold in holds.items():
+        old.cli("open", "--account", account, "--balance", 100_000, "--currency", 978, check=True)
+        if old.ask(6, hold, account, 1000, struct.pack("<I", 10**8))[0] != "ok":
+            give_up("no hold")
+    time.sleep(2)
+    return holds
+
+
+c, holds = stored("0.1", recipe, Ledger, at_its_time=True, archive=True, shards=2, voters=1, replace_after_millis=600_000, **CALM)
+migrate(c).books()
 
 text = "account,amount,currency,hold\n" + "".join(f"{account},700,978,{key(hold)}\n" for account, hold in holds.items())
 

@@ -13,8 +13,9 @@ import subprocess
 from pathlib import Path
 
 import clockwork
-from _common import NEW, OLDEST, Small, until, verdict
+from _common import NEW, Small, small, until, verdict
 from lib import give_up
+from stored import migrate, stored
 
 BLOCKED, FRESH, MARK = "4111111111111111", "5555555555554444", "63617264206b6579c10cc4ad4e9f19ff"
 REFUSED, wrong = "wrong_card_key", []
@@ -68,30 +69,26 @@ def restored(backup, port):
     return new if new.wait(seconds=60) else give_up("the restored cluster did not start")
 
 
-if not OLDEST:
-    give_up("it needs CLOCKWORK_C86CC828")
-c = Small(OLDEST, 7000, voters=1, shards=2, crash_after=1000).up(0)
-top = c.dir
-# The notes have the declined rows as bits, which is 2, and the end of the file's name, which is "sv".
-for account in 1, 2, int.from_bytes(b"sv", "little"):
-    c.cli("open", "--account", account, "--balance", 1000, "--currency", 978, "--deadline-ms", 20000, check=True)
-Path(top, "monday.csv").write_text("account,amount,currency\n1,10,978\n999,10,978\n")
-c.cli("clear", top + "/monday.csv")
-if not {2, 30323} <= {it["amount"] for it in c.feed() if it["kind"] == "link_card"}:
-    give_up("clearing left no notes that look like cards")
-c.cli("backup", "--to", top + "/without", check=True)
-for name in "right", "wrong":
-    c.cli("card", "new-key", f"{top}/{name}.key", check=True)
-if (link(BLOCKED, "right"), card(BLOCKED, "right", "block")) != ("ok", "ok"):
-    give_up("the card was not linked and blocked")
-c.cli("backup", "--to", top + "/with", check=True)
+def recipe(old):
+    global c, top
+    c, top = old.up(0), old.dir
+    # The notes have the declined rows as bits, which is 2, and the end of the file's name, which is "sv".
+    for account in 1, 2, int.from_bytes(b"sv", "little"):
+        c.cli("open", "--account", account, "--balance", 1000, "--currency", 978, "--deadline-ms", 20000, check=True)
+    Path(top, "monday.csv").write_text("account,amount,currency\n1,10,978\n999,10,978\n")
+    c.cli("clear", top + "/monday.csv")
+    if not {2, 30323} <= {it["amount"] for it in c.feed() if it["kind"] == "link_card"}:
+        give_up("clearing left no notes that look like cards")
+    c.cli("backup", "--to", top + "/without", check=True)
+    for name in "right", "wrong":
+        c.cli("card", "new-key", f"{top}/{name}.key", check=True)
+    if (link(BLOCKED, "right"), card(BLOCKED, "right", "block")) != ("ok", "ok"):
+        give_up("the card was not linked and blocked")
+    c.cli("backup", "--to", top + "/with", check=True)
 
-c.kill_all()
-c.bin = NEW
-c.cli("migrate", check=True)
-c.text = Path(c.file).read_text()
-c.voters = re.findall(r"^\[voters\.(\w+)\]", c.text, re.MULTILINE)
-c.up(0)
+
+c, _ = stored("0.1", recipe, small, shards=2, crash_after=1000)
+top = migrate(c).up(0).dir
 expect("a wrong key's commands", [link(BLOCKED, "wrong"), card(BLOCKED, "wrong", "show"), card(BLOCKED, "wrong", "block")], [REFUSED] * 3)
 Path(top, "cards.csv").write_text(f"card,account\n{BLOCKED},1\n")
 for words in ["import", top + "/cards.csv"], ["change-key"]:

@@ -9,20 +9,18 @@ The control is not interrupted.
 
 import os
 import re
-import shutil
 import struct
 import subprocess
 from pathlib import Path
 
 from _common import *
 from lib import give_up, new_id
+from stored import stored
 
-if not OLDEST or not shutil.which("strace"):
-    give_up("it needs CLOCKWORK_C86CC828 and strace")
-c = Small(OLDEST, 7000, voters=1, spares=1, crash_after=400).up(0)
-c.settle([(16, new_id(), n, 1000, bytes(8)) for n in range(100)])
-c.kill_all()
-c.bin = NEW
+c, _ = stored("0.1", lambda old: len(old.up(0).settle([(16, new_id(), n, 1000, bytes(8)) for n in range(100)])), small, spares=1, crash_after=400)
+# The switch of a folder begins with this file, after which the old program refuses the folder.
+identity = Path(c.dir, "r0s0/identity")
+old_identity = identity.read_bytes()
 for when in range(1, 0 if CONTROL else 40):
     calls = "rename,renameat,renameat2"
     first = subprocess.run(
@@ -46,7 +44,7 @@ for when in range(1, 0 if CONTROL else 40):
     )
     if first.returncode == 0:
         give_up("the first run was not interrupted")
-    if c.cli_with(OLDEST, "inspect", c.dir + "/r0s0").returncode:
+    if identity.read_bytes() != old_identity:
         print(first.stderr.strip())
         break
 r = c.cli("migrate", "--currency", 978)

@@ -1,11 +1,11 @@
-"""A payment that 0.2 has refused is debited when its log is replayed by this release, and nothing notices (CORE-9, CORE-1, UP-2).
+"""A payment that the previous release has refused is debited when its log is replayed by this release, and nothing notices (CORE-9, CORE-1, UP-2).
 
-A cluster of 0.2 with a router of its own, which alone runs this release, as when the nodes have gone back first.
-  1. A gateway sends an authorization of 100 whose merchant's name is there but empty. Both replicas answer `invalid`.
+A cluster of 0.4 with a router of its own, which alone runs this release, as when the nodes have gone back first.
+  1. A gateway sends an authorization of 100 whose merchant's name is there but empty.
   2. Each node in turn is given this release, with SIGTERM. No request for that account is sent meanwhile.
 
-Expected: the balance stays 1000.
-Came: it is 900, and the feed has no such payment. `wait` exits 0 after each node, and no log has an error.
+Expected: the balance agrees with the answer.
+Came, from 0.2, which answered `invalid`: it is 900, and the feed has no such payment. `wait` exits 0 after each node, and no log has an error.
 So released logs have these bytes under rules 7 with either outcome, and no change to the ledger alone is right for both.
 --control: the request has the currency 1000 instead, which is invalid for both releases.
 """
@@ -19,7 +19,7 @@ import time
 from _common import *
 from lib import OUT, Cluster, Wire, give_up, new_id
 
-OLD = os.environ.get("CLOCKWORK_0_2") or give_up("CLOCKWORK_0_2 is not set")
+OLD = os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
 c = Cluster(OLD, 21000, spares=1, routers=1, voters=3, crash_after=1000).up(edges=0)
 c.cli("open", "--account", 1, "--balance", 1000, "--currency", 978, check=True)
 

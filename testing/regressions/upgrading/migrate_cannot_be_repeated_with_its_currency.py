@@ -9,20 +9,12 @@ Control: both runs are without the option.
 import os
 import shutil
 import subprocess
-import sys
 
-from _operating import CONTROL, SMALL, verdict, words
-from lib import Cluster, give_up
+from _operating import CONTROL, Ledger, opening, verdict, words
+from lib import give_up
+from stored import stored
 
-old = os.environ.get("CLOCKWORK_C86CC828")
-if not old or not shutil.which("strace"):
-    give_up("it needs CLOCKWORK_C86CC828 and strace")
-sizes = {name: SMALL[name] for name in ("log_bytes", "id_memory", "account_memory", "feed_bytes")}
-c = Cluster(old, 7000, crash_after=400, **sizes).up(edges=0)
-c.cli("open", "--account", 1, "--balance", 1000, check=True)
-for name in c.procs:
-    c.kill(name)
-c.bin = os.path.abspath(sys.argv[1])
+c, _ = stored("0.1", lambda old: old.up(edges=0).ask(*opening(1, 1000)), Ledger, voters=1, spares=0)
 line, calls = ["migrate", "--cluster", c.file, *([] if CONTROL else ["--currency", "978"])], "rename,renameat,renameat2"
 # A run on a copy counts the renames of the main thread. The last is the cluster file's.
 copy = shutil.copytree(c.dir, c.dir + "-copy")

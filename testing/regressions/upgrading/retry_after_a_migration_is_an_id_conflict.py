@@ -5,36 +5,36 @@ second ahead, of the 60 that are allowed. The cluster is killed and migrated, an
 With `--backup`, the cluster is backed up by the old program and restored by this one instead (MIG-6, BACK-6).
 Expected: the first answer, with its old position.
 Came: the refusal `id_conflict`, which says that the request had no effect. The money stays debited.
---control: the gateway's clock is one second behind. Needs CLOCKWORK_C86CC828.
 """
 
-import os
 import sys
 import time
 
-from _operating import CONTROL, Ledger, in_currency, opening, verdict
+from _operating import Ledger, in_currency, opening, verdict
 from lib import OUT, give_up, new_id
+from stored import migrate, stored
 
-c = Ledger(os.environ.get("CLOCKWORK_C86CC828") or give_up("it needs CLOCKWORK_C86CC828"), voters=1).up(0)
-c.ask(*opening(1, 1000))
-payment = in_currency(1, new_id(int(time.time() * 1000) + (-1000 if CONTROL else 1000)), 1, 300)
-first = c.ask(*payment)
-if first[0] != 1:
-    give_up(f"the payment was not approved: {first}")
+
+def recipe(old):
+    old.up(0).ask(*opening(1, 1000))
+    payment = in_currency(1, new_id(int(time.time() * 1000) + 1000), 1, 300)
+    if (first := old.ask(*payment))[0] != 1:
+        give_up(f"the payment was not approved: {first}")
+    old.cli("backup", "--to", old.dir + "/backup", check=True)
+    if time.time() * 1000 > payment[1] >> 80:
+        give_up("the ID is no longer ahead")
+    return payment, first
+
+
+c, (payment, first) = stored("0.1", recipe, Ledger, voters=1)
 if "--backup" in sys.argv:
     backup = c.dir + "/backup"
-    c.cli("backup", "--to", backup, check=True)
-    c.kill_all()
     c = Ledger(port=7200, init=False)
     c.cli("restore", "--from", backup, "--name", ",".join(c.nodes), check=True)
     for name in c.voters + c.nodes + c.spares:
         c.start(name)
     c.cli("restore", "--from", backup, "--configuration", check=True)
 else:
-    c.kill_all()
-    c.bin = os.path.abspath(sys.argv[1])
-    c.cli("migrate", check=True)
-    c.reread()
-    c.up(0)
+    migrate(c).up(0)
 retry = c.ask(*payment)
 verdict(retry == first, f"the payment of 300 was `ok`, its retry is `{OUT.get(retry[0], retry[0])}`, and the balance of 1000 is {c.ask(3, 0, 1)[2]}")

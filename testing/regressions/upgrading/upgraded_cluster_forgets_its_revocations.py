@@ -1,29 +1,29 @@
 """In a cluster that has been upgraded from 0.3, an emptied `revoked.pem` still lets a revoked holder in again, and the authority forgets it.
 
-Steps: release 0.3 (CLOCKWORK_0_3) makes a cluster, and revokes `thief`. This release runs it, and the upgrade is finalized. A failed copy empties
+Steps: release 0.3 makes a cluster, and revokes `thief`. This release migrates it, and the upgrade is finalized. A failed copy empties
 `revoked.pem`. The operator revokes another holder, and runs `clockwork restart`. With --no-revoke, nobody else is revoked.
 Expected (SEC-4): `thief` stays out, or some step refuses.
 Came: every step succeeds, and `thief` pays.
-Control: this release makes the first revocation.
 """
 
-import os
 import sys
 import time
 from pathlib import Path
 
-from _operating import CONTROL, Ledger, opening, verdict
+from _operating import Ledger, opening, verdict
 from lib import give_up
+from stored import migrate, stored
 
-new = os.path.abspath(sys.argv[1])
-c = Ledger(os.environ.get("CLOCKWORK_0_3") or give_up("CLOCKWORK_0_3 is not set"))
-if CONTROL:
-    c.bin = new
-for name in "thief", "other":
-    c.cli("certificate", "issue", name, check=True)
-c.cli("certificate", "revoke", "thief", check=True)
-c.bin = new
-c.up(edges=0).whole()
+
+def recipe(old):
+    for name in "thief", "other":
+        old.cli("certificate", "issue", name, check=True)
+    old.cli("certificate", "revoke", "thief", check=True)
+    old.up(edges=0).whole()
+
+
+c, _ = stored("0.3", recipe, Ledger, with_certificates=True)
+migrate(c).up(edges=0).whole()
 c.run("upgrade", "--finalize", check=True)
 c.ask(*opening(1, 1000))
 

@@ -1,9 +1,9 @@
-"""A payment that the new release approves before finalizing is lost when the nodes go back to release 0.2.
+"""A payment that the new release approves before finalizing is lost when the nodes go back to the previous one.
 
-Steps: a cluster of release 0.2 with a spare. Upgrade every process, and do not finalize. A gateway sends an authorization of 100 whose merchant's name is there but empty. Then take
+Steps: a cluster of release 0.4 with a spare. Upgrade every process, and do not finalize. A gateway sends an authorization of 100 whose merchant's name is there but empty. Then take
 each node back to the old program in turn, with SIGTERM. With --together, kill both nodes and start them with it. Read the balance.
-Expected (UP-2, FAULT-1): the request is invalid, as under 0.2, or else its debit lasts.
-Came: it is approved, with a balance of 900. The old program replays it as invalid, and the balance is 1000 again.
+Expected (UP-2, FAULT-1): the request is invalid, or else its debit lasts.
+Came, from 0.2: it is approved, with a balance of 900. The old program replays it as invalid, and the balance is 1000 again.
 Control: the authorization has no merchant's name.
 """
 
@@ -30,6 +30,6 @@ for name in c.nodes:
     print(name, *[line for line in c.log(name).splitlines() if "ERROR" in line or "error" in line][:2])
 read = json.loads(c.cli("balance", "--account", 1, "--json").stdout)
 print(
-    f"the payment got {OUT[outcome]}; back on 0.2, {f'{stuck} does not serve, and ' if stuck else ''}a read gets {read['outcome']} with the balance {read['balance']}, which should be {expected}"
+    f"the payment got {OUT[outcome]}; back on 0.4, {f'{stuck} does not serve, and ' if stuck else ''}a read gets {read['outcome']} with the balance {read['balance']}, which should be {expected}"
 )
 sys.exit(0 if read["balance"] == expected and not stuck else 1)
