@@ -25,3 +25,4 @@ mod stopping;
 mod support;
 mod undoing;
 mod undoing_events;
+mod upgrade_state;

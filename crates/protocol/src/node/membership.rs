@@ -5,6 +5,7 @@ use types::planted::Bug;
 use types::{ArbiterReply, Configuration, Epoch, Point, ReplicaId, ReplicaSet, Versions};
 
 use super::{LocalCopy, Node, Role, ShardState};
+use crate::clock::Timekeeper;
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::reconfiguration::{Situation, Step};
@@ -37,7 +38,7 @@ impl Node {
         }
         let configuration =
             self.arbiter_client.handle_reply(&mut self.cx, now, self.configuration.as_ref(), reply);
-        self.hear_wall_clocks(now);
+        self.with_timekeeper(now, Timekeeper::hear_wall_clocks);
         match configuration {
             Some(configuration)
                 if self.configuration.as_ref().is_none_or(|known| configuration.epoch > known.epoch) =>
@@ -62,7 +63,7 @@ impl Node {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || (configuration.shard != self.shard() && !may_be_parents) {
             "other nodes".to_owned()
-        } else if let Err(why) = Versions::CURRENT.expect(configuration.version) {
+        } else if let Err(why) = Versions::READABLE.expect(configuration.version) {
             return Err(Fatal::WrongRelease(why));
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });

@@ -59,7 +59,7 @@ impl Node {
             ShardState::Recovering | ShardState::Leaving(_) => {}
             ShardState::Empty(rebuild) => {
                 (report.standing, report.source, report.throttle) =
-                    (rebuild.standing(report.version), rebuild.source(), rebuild.throttle())
+                    (rebuild.standing(), rebuild.source(), rebuild.throttle())
             }
             ShardState::Loaded(copy, role) => {
                 let (log, replica) = (copy.log(), copy.replica());
@@ -264,9 +264,9 @@ impl Node {
             drain: self.drain.map(|(stage, _)| stage),
             applied: replica.map_or_else(Point::default, |replica| replica.ledger.applied()),
             durable: log.map_or_else(Point::default, |log| log.durable()),
-            ledger_time: self.clock_reading(now),
+            ledger_time: self.timekeeper.reading(now),
             lead_nanos: self.lead_over_wall_clock(now),
-            contradictor: self.contradictor,
+            contradictor: self.timekeeper.contradictor(),
             skew_nanos: self.worst_skew(now),
             round_trip: self.round_trip(),
             poor_paths: processes(self.peers.with_path(..=Verdict::Poor)),
