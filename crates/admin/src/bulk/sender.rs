@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{bail, ensure};
 use client::{Client, Decision, Outcome, Pending, Reply, RequestId};
-use types::{IdRoom, Settings, Slot};
+use types::{IdRoom, Settings};
 
 use super::ledger_clock::LedgerClock;
 

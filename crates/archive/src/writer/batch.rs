@@ -70,9 +70,10 @@ impl Staged {
     /// Lets one commit add both this and the `next`.
     pub fn join(mut self, next: Self) -> Self {
         for (shard, (tracks, born)) in next.batch.tracks {
-            self.batch.add(Step { shard, changes: Vec::new(), tracks, given_up: Vec::new(), born });
+            self.batch.add(Step { shard, tracks, born, ..Step::default() });
         }
         self.batch.given_up.extend(next.batch.given_up);
+        self.batch.clock_gaps.join(&next.batch.clock_gaps);
         self.entries.extend(next.entries);
         Self { exceptions: self.exceptions + next.exceptions, ..self }
     }

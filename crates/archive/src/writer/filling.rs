@@ -50,12 +50,13 @@ impl Writer {
 }
 
 fn step_from(shard: ShardId, track: Track) -> Step {
-    Step { shard, changes: Vec::new(), tracks: [track; 2], given_up: Vec::new(), born: Vec::new() }
+    Step { shard, tracks: [track; 2], ..Step::default() }
 }
 
 impl Filling<'_> {
     /// Takes the block of the shard's next entry.
     pub fn take(&mut self, block: &Block) -> Result<()> {
+        self.work.writer.prepare_for(block, self.work.manifest.term)?;
         self.bear_before(block.head.point.slot);
         // Nobody is left to say that a change of epoch was no loss.
         ShardFollower::take(block, &mut self.step, Vec::new)?;

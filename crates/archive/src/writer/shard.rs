@@ -168,11 +168,7 @@ impl ShardFollower {
                 (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
             }
             let (blocks, mut step) = (reader.read(needed)?, self.next_step());
-            if blocks.last().is_some_and(|it| it.head.newest_id_millis.is_some())
-                && !self.writer.head().has_wall()
-            {
-                self.writer.commit(self.term, |manifest| Ok(manifest.take_up_wall()))?;
-            }
+            blocks.last().map_or(Ok(()), |block| self.writer.prepare_for(block, self.term))?;
             let mut unborn = self.unborn();
             for (index, block) in blocks.iter().enumerate() {
                 if expected.take().is_some_and(|first| first != block.head.branch_first) {
@@ -276,6 +272,16 @@ impl ShardFollower {
             Ok(true)
         })?;
         self.track = after;
+        Ok(())
+    }
+}
+
+impl Writer {
+    /// Raises the archive's format if `block` needs that, before any file has its changes.
+    pub(super) fn prepare_for(&self, block: &Block, term: u64) -> Result<()> {
+        if block.head.newest_id_millis.is_some() && !self.head().has_wall() {
+            self.commit(term, |manifest| Ok(manifest.take_up_wall()))?;
+        }
         Ok(())
     }
 }

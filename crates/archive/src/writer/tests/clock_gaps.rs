@@ -5,7 +5,6 @@ use types::feed::BlockHeader;
 use types::{Epoch, Point};
 
 use super::*;
-use crate::writer::coverage;
 
 const HOUR: Duration = Duration::from_secs(3_600);
 
@@ -30,15 +29,14 @@ impl Rig {
             self.expected.extend(changes.clone());
         }
         let first = steps.iter().map(|step| step.tracks[1].time).min().unwrap();
-        self.work().add(stage(&self.work(), steps.into())).unwrap();
+        self.work().add(stage(&self.work(), steps)).unwrap();
         self.slots = [self.slots[0].max(self.slots[1]); 2];
         first
     }
 
     fn published_coverage(&self) -> Value {
         self.work().publish_all().unwrap();
-        self.writer.publish_coverage().unwrap();
-        serde_json::from_slice(&self.place().read(coverage::NAME).unwrap().unwrap()).unwrap()
+        self.told_to_queries()
     }
 }
 
@@ -65,7 +63,7 @@ fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
         (&json!(end), &json!(opened))
     );
     assert_eq!(told["clock_gaps"][0]["jump_micros"].as_u64().unwrap() / 1_000_000, HOUR.as_secs());
-    rig.check();
+    rig.check_closed();
 }
 
 #[test]
@@ -84,9 +82,7 @@ fn its_silence_means_nothing_for_an_id_that_may_have_been_decided_long_before_it
 
 #[test]
 fn no_file_has_the_new_column_until_the_cluster_is_finalized() {
-    let has_column = |mut rig: Rig| {
-        rig.add(&SHARDS, 0);
-        rig.work().encode([&crate::table::blank()]).windows(4).any(|name| name == b"wall")
-    };
+    let has_column =
+        |rig: Rig| rig.work().encode([&crate::table::blank()]).windows(4).any(|name| name == b"wall");
     assert_eq!([Rig::new(1_000, 60_000), finalized()].map(has_column), [false, true]);
 }
