@@ -615,6 +615,28 @@ tests:
               summary: "ledger time is over 2 s from the wall clock of b"
               runbook: docs/operating/runbook.md#clockworkledgertimeoff
 
+  - name: fires on a long gap between ledger time and the wall clocks either way, but not on a short one
+    interval: 15s
+    input_series:
+      - series: clockwork_time_gap_seconds{job="clockwork", instance="a"}
+        values: 691200x8
+      - series: clockwork_time_gap_seconds{job="clockwork", instance="b"}
+        values: -600x8
+      - series: clockwork_time_gap_seconds{job="clockwork", instance="c"}
+        values: 30x8
+    alert_rule_test:
+      - alertname: ClockworkTimeGap
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: critical }
+            exp_annotations:
+              summary: "most wall clocks of the shard on a are over a minute from ledger time"
+              runbook: docs/operating/runbook.md#clockworktimegap
+          - exp_labels: { job: clockwork, instance: b, severity: critical }
+            exp_annotations:
+              summary: "most wall clocks of the shard on b are over a minute from ledger time"
+              runbook: docs/operating/runbook.md#clockworktimegap
+
   - name: fires when losses go on, but not for one burst
     interval: 15s
     input_series:

@@ -253,6 +253,15 @@ groups:
           summary: "ledger time is over 2 s from the wall clock of {{ $labels.instance }}"
           runbook: docs/operating/runbook.md#clockworkledgertimeoff
 
+      - alert: ClockworkTimeGap
+        # A smaller gap has closed by itself before anybody could act.
+        expr: abs(clockwork_time_gap_seconds) > 60
+        for: 15s
+        labels: { severity: critical }
+        annotations:
+          summary: "most wall clocks of the shard on {{ $labels.instance }} are over a minute from ledger time"
+          runbook: docs/operating/runbook.md#clockworktimegap
+
       - alert: ClockworkLossesBeyondBound
         expr: rate(clockwork_losses_beyond_bound_total[1m]) > 0
         for: 5m

@@ -296,6 +296,11 @@ pub enum Event {
         "refusing requests: most clocks would make ledger time leap, but {clock} is {seconds} s behind them; set the wrong ones right"
     )]
     TimeContradicted { clock: Contradictor, seconds: u64 },
+    #[error(
+        "most wall clocks are {wall_ahead_seconds:+} s from ledger time, which meets them in {} s unless they are set right",
+        closes_in.as_secs()
+    )]
+    TimeGap { wall_ahead_seconds: i64, closes_in: std::time::Duration },
     #[error("adopted epoch {epoch}")]
     Adopted { epoch: Epoch, members: Names, reason: String },
     #[error("serving in epoch {epoch} with {members}")]

@@ -62,11 +62,11 @@ pub struct Status {
     pub applied: Point,
     /// The last entry on its disk.
     pub durable: Point,
-    /// The reading of its slot clock.
+    /// About ledger time. A node that is no member gives what most wall clocks say.
     pub ledger_time: UnixTime,
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
     pub lead_nanos: i64,
-    /// The clock that forbids a leap of ledger time, while the node refuses requests for that reason.
+    /// Before version 17, the clock that forbids a leap of ledger time, while the node refuses requests for that reason.
     #[serde(default, deserialize_with = "tagged::or_default")]
     pub contradictor: Option<crate::Contradictor>,
     /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).
@@ -119,6 +119,11 @@ pub struct Status {
 }
 
 impl Status {
+    /// How far the wall clocks in its last entry were from ledger time, if it is a member. Any other ledger may be an old one.
+    pub fn time_gap(&self) -> Option<ledger::Gap> {
+        self.ledger.as_ref().filter(|_| self.state != State::Joining)?.calendar?.gap()
+    }
+
     /// Whether it answers only reads, as its feed is full of changes that the archiver has yet to confirm.
     pub fn refuses_payments(&self) -> bool {
         self.feed_unarchived >= 1.0

@@ -26,6 +26,10 @@ pub struct Timing {
     pub intolerable_skew: Duration,
     /// While a reader waits, an idle shard commits an empty entry this often (Rule 15).
     pub empty_entry: Duration,
+    /// Otherwise it logs one this often (4 s), as its ledger counts no step of over 5 s as time (Rule 5).
+    pub idle_entry: Duration,
+    /// The same while ledger time differs from the wall clocks (1 s).
+    pub entry_in_gap: Duration,
     /// A member whose log has been idle for this long follows its last entries with an empty batch (10 ms).
     pub end_mark: Duration,
 
@@ -198,6 +202,8 @@ impl Timing {
             skew_bound,
             intolerable_skew: skew_bound.max(millis(2)),
             empty_entry: millis(100),
+            idle_entry: millis(4_000),
+            entry_in_gap: millis(1_000),
             end_mark: slot * 10,
             crash,
             suspect,

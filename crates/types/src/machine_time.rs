@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::time_count::{LeapWait, MAX_LEAP, TimeCount};
-use crate::{Incarnation, Moment, UnixTime};
+use crate::{Incarnation, Moment, Steadiness, UnixTime};
 
 /// How many counts a voter keeps besides its first.
 const FALLBACKS: usize = 3;
@@ -22,9 +22,12 @@ pub struct MachineTime {
     /// The voter's life, and its monotonic clock at the same instant. Release 0.3 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monotonic: Option<(Incarnation, Moment)>,
-    /// How far that clock bears its wall clock out.
+    /// How far that clock bears its wall clock out. It counts only while slots tell the date, before version 17.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub count: Option<VoterCount>,
+    /// For how long its wall clock had been [steady](Steadiness). Release 0.4 does not say.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub steady_for: Duration,
 }
 
 /// The time that a voter has seen pass.
@@ -54,7 +57,7 @@ impl MachineTime {
 
     /// A reading that was made during the call.
     pub fn fresh(machine: u32, time: UnixTime) -> Self {
-        Self { machine, time, age: Duration::ZERO, monotonic: None, count: None }
+        Self { machine, time, age: Duration::ZERO, monotonic: None, count: None, steady_for: Duration::ZERO }
     }
 }
 

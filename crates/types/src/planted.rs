@@ -46,6 +46,20 @@ pub enum Bug {
     CountArbitersMachineTwice,
     /// Rule 5: a replica takes the older of two readings of a machine, such as its own witness's, for that machine's.
     HeedOwnOlderReading,
+    /// Rule 5: machines that ran through an outage do not vouch for its length.
+    NobodyVouches,
+    /// Rule 5: a steady clock vouches for a wall time that it has not reached.
+    AnySteadyClockVouches,
+    /// Rule 5: a short jump of the slot clock counts as time that has passed.
+    JumpsCountAsTime,
+    /// Rule 5: an idle shard logs no entries for its calendar.
+    IdleShardLogsNothing,
+    /// Rule 5: a slot clock that is behind its own log waits for that.
+    ClockStaysBehindLog,
+    /// Rule 14: after a cold start the slots go on as far as the wall clocks say, even if those were set back.
+    GuessByWallClocksAlone,
+    /// Rule 14: pacers do not learn that a shard which follows them is far ahead.
+    PacersIgnoreFollowers,
     /// Rule 5: most clocks are enough for a leap of ledger time.
     LeapOnMajority,
     /// Rule 5: a leap is measured from the last commit, so small ones do not add up.

@@ -1,4 +1,6 @@
 //! How much time one machine has seen pass, by which a leap of the wall clocks is told from an outage (Rule 5).
+//!
+//! It serves only shards whose slots still tell the date, and can go with `protocol::clock::dated`, as can the `VoterClock`.
 
 use std::time::Duration;
 

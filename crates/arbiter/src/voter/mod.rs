@@ -19,7 +19,7 @@ use net::Server;
 use steward::Outlook;
 pub(crate) use store::Store;
 use tls::{Credentials, Identity, Role};
-use types::{Grid, Versions};
+use types::{Grid, Steadiness, Versions};
 
 use crate::message::{FromVoter, MOST_REQUESTS, Status, TERMS, ToVoter};
 use crate::timing::{LAST_REPLY, PROVE_DISK_EVERY};
@@ -66,6 +66,8 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     let (shared, proven) = (Arc::clone(&outlook), Arc::clone(&store));
     thread::spawn(move || steward::run(&followed, seat, own, &shared));
     thread::spawn(move || _ = ends.try_send(Err(prove_disk_until_it_fails(&proven))));
+    let watched = Arc::clone(&store);
+    thread::spawn(move || watch_clock(&watched));
     let follower = std::sync::Mutex::new(cluster.follow());
     thread::spawn(move || {
         net::http::serve(metrics, move |path| {
@@ -82,6 +84,14 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
     let ending = end.recv().expect("the port is served for ever")?;
     thread::sleep(LAST_REPLY);
     Ok(ending)
+}
+
+/// A voter can vouch for an outage only if it has seen that time pass.
+fn watch_clock(store: &Store) -> ! {
+    loop {
+        thread::sleep(Steadiness::LOOK_EVERY);
+        store.clock();
+    }
 }
 
 fn prove_disk_until_it_fails(store: &Store) -> ArbiterError {

@@ -12,7 +12,7 @@ use std::time::Duration;
 use config::{Cluster, VoterConfig};
 use net::since_boot;
 use register::{Chain, ChainState, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, MachineTime, Moment, ReplicaId, VersionState, VoterClock};
+use types::{Configuration, MachineTime, Moment, ReplicaId, Steadiness, VersionState, VoterClock};
 
 use super::log::Log;
 use crate::ArbiterError;
@@ -24,7 +24,7 @@ const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 pub(crate) struct Store {
     folder: PathBuf,
     machine: u32,
-    clock: Mutex<VoterClock>,
+    clock: Mutex<(VoterClock, Steadiness)>,
     state: Mutex<State>,
     synced: Condvar,
 }
@@ -66,7 +66,10 @@ impl Store {
         Ok(Self {
             folder,
             machine,
-            clock: Mutex::new(VoterClock::start(life.incarnation, since_boot(), wall_clock())),
+            clock: Mutex::new((
+                VoterClock::start(life.incarnation, since_boot(), wall_clock()),
+                Steadiness::new(now(), since_boot() - now(), wall_clock()),
+            )),
             state: Mutex::new(state),
             synced: Condvar::new(),
         })
@@ -76,8 +79,12 @@ impl Store {
         self.state().voter.seat().clone()
     }
 
+    /// It must be read [often](Steadiness::LOOK_EVERY), whether or not anybody asks.
     pub fn clock(&self) -> MachineTime {
-        self.clock.lock().expect(NEVER_POISONED).tell(self.machine, since_boot(), wall_clock())
+        let (clock, steadiness) = &mut *self.clock.lock().expect(NEVER_POISONED);
+        let (monotonic, since_boot, wall) = (now(), since_boot(), wall_clock());
+        steadiness.observe(monotonic, since_boot - monotonic, wall);
+        MachineTime { steady_for: steadiness.steady_for(), ..clock.tell(self.machine, since_boot, wall) }
     }
 
     /// They may be ahead of the disk.

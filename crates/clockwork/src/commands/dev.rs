@@ -99,6 +99,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             && !local.has_joining_voter()
         {
             has_served = true;
+            // A cluster for development is often stopped for days, and its clocks are taken as they are.
+            if !is_new && let Err(error) = crate::time_gaps::accept_after_start(local.cluster()) {
+                say!("{error:#}");
+            }
             suggest(&binary, &local.file());
             suggest_page(local.cluster());
             suggest_curl(local.cluster(), &http, &iso8583);

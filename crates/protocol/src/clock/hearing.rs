@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ledger::Calendar;
 use types::planted::Bug;
-use types::{Configuration, Epoch, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Epoch, ReplicaId, ReplicaSet, Slot, UnixTime, Version};
 
 use super::Reading;
 use crate::Now;
@@ -30,11 +31,22 @@ pub struct Hearing<'a> {
     pub is_member: bool,
     /// The last slot that the node has reported as committed.
     pub committed: Slot,
+    /// When the last slot began that its shard is known to have logged.
+    pub logged: Option<UnixTime>,
+    /// Its ledger's.
+    pub calendar: Option<Calendar>,
+    /// Whether its shard's slots may still tell the date.
+    pub has_dated_slots: bool,
 }
 
 impl<'a> Hearing<'a> {
     pub(super) fn epoch(self) -> Epoch {
         self.configuration.map_or(Epoch(0), |it| it.epoch)
+    }
+
+    /// Whether it makes frames, and those carry the wall clocks.
+    pub(super) fn logs_clocks(self) -> bool {
+        !self.cx.is_witness() && self.configuration.is_some_and(|it| it.version >= Version::RELEASE_0_5)
     }
 
     /// The shard's replicas, its witnesses that are members, and this node.
@@ -63,18 +75,5 @@ impl<'a> Hearing<'a> {
         let apart = if Bug::CountArbitersMachineTwice.is_planted() { u32::MAX } else { 0 };
         let walls = self.arbiter.walls_within(self.cx, RECENT_FOR);
         walls.iter().map(move |&(machine, reading)| (machine ^ apart, reading))
-    }
-}
-
-/// Adds the first reading of each machine that is not yet `counted`, until there are `most`.
-pub(super) fn count_once(
-    counted: &mut Vec<OfMachine>,
-    readings: impl Iterator<Item = OfMachine>,
-    most: usize,
-) {
-    for (machine, reading) in readings {
-        if counted.len() < most && counted.iter().all(|&(other, _)| other != machine) {
-            counted.push((machine, reading));
-        }
     }
 }

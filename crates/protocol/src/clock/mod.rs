@@ -1,39 +1,29 @@
-//! What time it is, on the word of several machines (Rule 5).
+//! Slots and wall time, on the word of several machines (Rule 5).
 //!
-//! Ledger time never comes back, and any one machine's clocks may be wrong by any amount, its monotonic clock
-//! included. So two questions are kept apart:
+//! Any one machine's clocks may be wrong by any amount, and all wall clocks may be wrong together. So two things are kept apart:
 //!
-//! - *How late may a slot be?* [`WallClocks::limit`] answers from what machines were heard to say, and from nothing
-//!   else. [`SteadyTime::limit`] lowers that while any clock contradicts a leap, and [`Denial`] while all monotonic clocks do.
-//! - *How late is it?* The slot clock answers from the same readings, carried forward by the local monotonic clock.
-//!   That is only an estimate, which sets the pace. When it is wrong, requests wait until it has been corrected.
+//! - The `slot_clock` sets the pace and the order. It tells no date, and no wall clock steers or limits it.
+//! - The `wall_time` is input. Frames carry it into the log, and the ledger decides when to believe it.
 //!
-//! A node's `Timekeeper` owns all of this. The rest of the node reaches it only as a `Hearing`.
+//! A node's `Timekeeper` owns both, and sees the rest of the node only as a `Hearing`.
 
-mod denial;
-mod elapsed;
+pub mod dated;
 mod hearing;
-mod leap_guard;
 mod peer_clock;
 mod slot_clock;
-mod steady_time;
 mod timekeeper;
 mod tree;
-mod wall_clocks;
+mod wall_time;
 
 use std::time::Duration;
 
-pub use denial::{ClocksHeard, Denial};
 pub(crate) use hearing::Hearing;
 pub(crate) use peer_clock::{PeerClock, WINDOW};
-pub use steady_time::SteadyTime;
 pub(crate) use timekeeper::Timekeeper;
 pub use tree::{pacer_shards, pacer_shards_of_router};
-pub(crate) use types::time_count::MAX_LEAP;
 use types::{Moment, NodeId, ShardId, UnixTime};
-pub(crate) use wall_clocks::WallClocks;
 
-/// No slot may be further than this ahead of what most wall clocks were heard to say.
+/// No entry's wall time is further than this ahead of what most wall clocks were heard to say.
 pub const MAX_LEAD: Duration = Duration::from_secs(5);
 /// Clocks that are this close agree about the time of day.
 pub const TOLERANCE: Duration = Duration::from_millis(250);
@@ -105,7 +95,7 @@ pub fn median_time(clocks: impl Iterator<Item = Reading>, now: Moment) -> Option
 }
 
 /// The latest time that more than half of `times` have reached. That is their median, or the earlier of the middle two.
-fn reached_by_most(times: impl Iterator<Item = UnixTime> + Clone) -> Option<UnixTime> {
+fn reached_by_most<T: Copy + Ord>(times: impl Iterator<Item = T> + Clone) -> Option<T> {
     let half = times.clone().count() / 2;
     times.clone().filter(|&time| times.clone().filter(|&other| other >= time).count() > half).max()
 }

@@ -66,8 +66,8 @@ pub struct PeerClock {
     pub time_seen: Option<TimeSeen>,
     /// Its slot clock, allowing for the reading's way. That is known only once it has heard this node too.
     slot_clock: Option<Reading>,
-    /// How far its slot clock is from its own wall clock.
-    wall_error: u64,
+    /// How far its slot clock is ahead of its own wall clock.
+    lead: i64,
     steady_time: Option<UnixTime>,
     /// See [`Clocks::lag`]: in this window, and in the one before.
     lags: [Option<i64>; 2],
@@ -88,7 +88,7 @@ impl PeerClock {
         monotonic: Moment(0),
         time_seen: None,
         slot_clock: None,
-        wall_error: 0,
+        lead: 0,
         steady_time: None,
         lags: [None; 2],
         delay: Delay::UNKNOWN,
@@ -102,7 +102,7 @@ impl PeerClock {
     pub fn handle_reading(&mut self, me: Incarnation, now: Now, theirs: &Clocks) -> bool {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
-        self.wall_error = theirs.reading.0.abs_diff(theirs.wall.0);
+        self.lead = difference(theirs.reading.0, theirs.wall.0);
         (self.steady_time, self.monotonic) = (theirs.steady_time(), theirs.monotonic);
         self.time_seen = theirs.time_seen();
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
@@ -178,8 +178,8 @@ impl PeerClock {
         self.steady_time
     }
 
-    pub fn wall_error(&self) -> u64 {
-        self.wall_error
+    pub fn lead(&self) -> i64 {
+        self.lead
     }
 
     /// The skew of the last window, if the node ran enough in it.

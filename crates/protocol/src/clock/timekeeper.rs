@@ -1,31 +1,31 @@
-//! All that a node keeps about time: whose clocks it follows, and when those let it close slots.
+//! All that a node keeps about time: whose slot clocks it follows, and what its frames say of the wall clocks.
 //!
 //! The slot clock is steered across shards, since all share one schedule (Rule 14). Members' clocks have the say. While no member
-//! is heard, as when a cluster starts, all follow the first node that they hear. A new process listens for a while before it offers
-//! to be a member, so that shards whose wall clocks differ by many slots keep one time from their first answers on.
+//! is heard, as when a cluster starts, all follow the first node that they hear, which guesses how far the slots have come. A new
+//! process listens for a while before it offers to be a member, so that shards keep one time from their first answers on.
 //!
-//! A time that is far *behind* gives wrong answers too: holds that have expired still count, and new IDs look like the
-//! future's. A suspended machine wakes like that, with readings that are as old as its slot clock. So it takes most
-//! clocks to move ledger time forward, but the node's own is enough to raise a doubt, and it then closes no slot until
-//! another clock has spoken against that doubt.
+//! Steering goes on without a process that is paused, and a jump of its monotonic clock looks the same. So a member that wakes from
+//! a long pause listens to the others again before it closes a slot or releases an answer, and nobody follows its clock meanwhile.
 //!
-//! Steering goes on without a process that is paused. So a member that wakes from a long pause listens to the others again before
-//! it closes a slot or releases an answer, and nobody follows its clock meanwhile.
+//! A suspended machine wakes with old readings of the other wall clocks, by which new IDs would look like the future's. So a member
+//! whose own wall clock is far ahead of those is in *doubt*, and closes no slot until it has heard another afresh.
 
 use std::time::Duration;
 
+use ledger::Calendar;
 use types::planted::Bug;
-use types::{Moment, ReplicaId, UnixTime};
+use types::{Moment, ReplicaId, Steadiness, UnixTime};
 
+use super::dated::DatedSlots;
 use super::hearing::{Hearing, RECENT_FOR};
-use super::leap_guard::{Findings, LeapGuard};
-use super::slot_clock::{Pacers, SlotClock, time_to_part};
-use super::{Estimate, PACERS, Reading, Vote, WallClocks, difference, shifted};
+use super::slot_clock::{FAR, Pacers, SlotClock, time_to_part};
+use super::wall_time::WallTime;
+use super::{PACERS, Reading, TOLERANCE, Vote, difference, shifted};
 use crate::context::Context;
 use crate::transport::datagram::Clocks;
-use crate::{Contradictor, Now, Timing};
+use crate::{Contradictor, Event, Now, Timing};
 
-/// A node whose own wall clock is further than this ahead of its slot clock is in doubt.
+/// A node whose own wall clock is further than this ahead of the time that it would log is in doubt.
 const MAX_LAG: Duration = Duration::from_secs(5);
 /// However wrong the clock layer makes the slot clock, the schedule stays this close to it. Steering cannot see that
 /// error, so a larger one would stop a lone survivor for good.
@@ -33,19 +33,43 @@ const MAX_ERROR_NANOS: i64 = 1_000_000_000;
 /// How often a node that needs the arbiter's clock asks, so that it has the next reading before the last runs out.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
+/// What a node must do once it has looked at the clocks.
+#[derive(Default)]
+pub struct Findings {
+    /// For the operator.
+    pub event: Option<Event>,
+    /// Whether the log should have an entry, even if no command comes.
+    pub wants_entry: bool,
+}
+
 pub struct Timekeeper {
     slot_clock: SlotClock,
     /// When two machines' wall clocks were first heard, and so the slot clock could be set.
     set_at: Option<Moment>,
+    /// Whether it has been a member or heard one. Until then the slot clock is a guess.
+    has_met_member: bool,
     /// When it last woke from a pause in which its slot clock may have parted from the other shards'.
     woke_at: Option<Moment>,
+    /// When its last long pause ended, by the monotonic clock. Earlier readings would be carried across a jump.
+    resumed_at: Moment,
+    /// Since when the slot clock has run with no jump or pause, by the monotonic clock.
+    unbroken_since: Moment,
     /// The slot clocks of some nodes of other shards.
     other_clocks: Vec<Vote>,
-    /// Those that count toward the majority, by machine.
-    wall_clocks: WallClocks<u32>,
-    /// Since when its own wall clock has said that ledger time is far behind.
+    /// The furthest that a member of another shard has told in a question. Pacers do not ask those that follow them.
+    followers_time: UnixTime,
+    steadiness: Steadiness,
+    /// As of the last tick.
+    wall: Option<WallTime>,
+    /// Since when it has been in doubt.
     doubted_at: Option<Moment>,
-    leaps: LeapGuard,
+    /// When an operator said that the wall clocks are right, until a frame has carried that.
+    accepted_at: Option<Moment>,
+    /// Whether the log had a gap at the last tick.
+    has_gap: bool,
+    /// Whether its shard's slots still tell the date, as of the last `advance`.
+    is_dated: bool,
+    dated: DatedSlots,
 }
 
 impl Timekeeper {
@@ -53,12 +77,24 @@ impl Timekeeper {
         Self {
             slot_clock: SlotClock::default(),
             set_at: None,
+            has_met_member: false,
             woke_at: None,
+            resumed_at: now.monotonic,
+            unbroken_since: now.monotonic,
             other_clocks: Vec::new(),
-            wall_clocks: WallClocks::new(),
+            followers_time: UnixTime(0),
+            steadiness: Steadiness::new(now.monotonic, now.slept, now.wall),
+            wall: None,
             doubted_at: None,
-            leaps: LeapGuard::new(now.monotonic),
+            accepted_at: None,
+            has_gap: false,
+            is_dated: true,
+            dated: DatedSlots::new(now.monotonic),
         }
+    }
+
+    fn dated(&self) -> Option<&DatedSlots> {
+        self.is_dated.then_some(&self.dated)
     }
 
     /// Whether it has yet to hear enough of the other shards' clocks to become a member.
@@ -76,8 +112,14 @@ impl Timekeeper {
 
     /// Notes that the process has not run for `span`. One that is starved must still get to the end of its listening.
     pub fn note_pause(&mut self, hearing: Hearing<'_>, span: Duration) {
-        let cx = hearing.cx;
+        let Hearing { now, cx, .. } = hearing;
+        if span > FAR && !Bug::JumpsCountAsTime.is_planted() {
+            self.unbroken_since = now.monotonic;
+        }
         let may_have_parted = span > time_to_part(cx.timing.skew_bound).max(cx.timing.crash);
+        if may_have_parted {
+            self.resumed_at = now.monotonic;
+        }
         let keeps_shared_time = cx.has_other_shards && !cx.is_witness();
         if may_have_parted && keeps_shared_time && !self.is_resetting(hearing) {
             self.woke_at = Some(cx.awake).filter(|_| !Bug::TrustClockAfterPause.is_planted());
@@ -94,6 +136,16 @@ impl Timekeeper {
         self.set_at.filter(|_| !self.is_resetting(hearing)).map(|_| self.steered(hearing.now))
     }
 
+    /// What its router's questions tell the pacers. Only a member may move them.
+    pub fn time_for_pacers(&self, hearing: Hearing<'_>) -> Option<UnixTime> {
+        self.time_for_others(hearing).filter(|_| hearing.is_member && !self.is_dated)
+    }
+
+    /// Takes what such a question has told.
+    pub fn hear_follower(&mut self, time: UnixTime) {
+        self.followers_time = self.followers_time.max(time);
+    }
+
     /// What a heartbeat tells `peer`.
     pub fn clocks_for(&self, hearing: Hearing<'_>, peer: ReplicaId) -> Clocks {
         let Hearing { now, peers, .. } = hearing;
@@ -105,7 +157,14 @@ impl Timekeeper {
             steady_lag: None,
             lag: peers.lag_of(peer),
         };
-        self.leaps.tell(hearing, peer, clocks)
+        self.dated().map_or(clocks, |it| it.leaps.tell(hearing, peer, clocks))
+    }
+
+    /// For how long its wall clock has been steady, up to the reading that goes with it.
+    pub fn steady_for(&self, now: Now) -> Duration {
+        let mut steadiness = self.steadiness;
+        steadiness.observe(now.monotonic, now.slept, now.wall);
+        steadiness.steady_for()
     }
 
     /// What the slot clock shows in front of the clock layer.
@@ -123,6 +182,25 @@ impl Timekeeper {
         shifted(self.steered(now), now.slot_clock_error.clamp(-MAX_ERROR_NANOS, MAX_ERROR_NANOS))
     }
 
+    /// The date that its next frame would give an entry.
+    fn date(&self, now: Now) -> UnixTime {
+        if self.is_dated { self.steered(now) } else { self.wall.map_or(now.wall, |it| it.time) }
+    }
+
+    /// How many nanoseconds a sound slot clock is ahead of a sound wall clock.
+    pub fn lead_of_slots(&self, now: Now) -> i64 {
+        difference(self.steered(now).0, self.date(now).0)
+    }
+
+    /// About ledger time. A node that is no member may have an old calendar, so it goes by the clocks.
+    pub fn ledger_time(&self, Hearing { now, calendar, is_member, .. }: Hearing<'_>) -> UnixTime {
+        match calendar.filter(|_| is_member) {
+            // An idle shard has no entry to say how far it has come.
+            Some(it) => it.time + (self.steered(now) - it.slot_time).min(Calendar::LONGEST_STEP),
+            None => self.date(now),
+        }
+    }
+
     /// Takes the latest readings of other shards' slot clocks.
     pub fn set_other_clocks(&mut self, clocks: impl Iterator<Item = Vote>) {
         self.other_clocks.clear();
@@ -135,45 +213,82 @@ impl Timekeeper {
         pacers.map(move |vote| difference(vote.reading.estimate(now.monotonic).nearest(own).0, own.0))
     }
 
-    /// Brings the evidence up to date with what has been heard, before anything is decided by it.
+    /// Before anything is decided: follows the shard from dated slots to a calendar, and gives a new slot clock its first setting.
     pub fn hear_wall_clocks(&mut self, hearing: Hearing<'_>) {
-        let counted = self.leaps.counted_clocks(hearing);
-        counted.iter().for_each(|&(machine, reading)| self.wall_clocks.hear(machine, reading));
-        self.wall_clocks.forget_silent(|machine| counted.iter().all(|&(other, _)| other != machine));
-        if self.set_at.is_none() {
-            self.slot_clock.set(hearing.now.monotonic, self.walls(hearing.now).earliest);
-            self.set_at = self.wall_clocks.limit().map(|_| hearing.cx.awake);
+        let has_switched = std::mem::replace(&mut self.is_dated, hearing.has_dated_slots) != self.is_dated;
+        if has_switched {
+            self.wall = WallTime::of(hearing, self.steady_for(hearing.now));
         }
-    }
-
-    fn walls(&self, now: Now) -> Estimate {
-        self.wall_clocks.estimate(now.monotonic).expect("a node always hears its own machine")
+        if self.is_dated || self.set_at.is_none() {
+            self.dated.hear_wall_clocks(hearing);
+        }
+        if self.set_at.is_none() {
+            self.slot_clock.set(hearing.now.monotonic, self.dated.walls(hearing.now).earliest);
+            self.set_at = self.dated.hears_two_machines().then_some(hearing.cx.awake);
+        }
     }
 
     /// Once a slot, and at each heartbeat of a resting witness.
     pub fn watch(&mut self, hearing: Hearing<'_>) -> Findings {
-        self.leaps.watch(hearing, &self.wall_clocks, self.steered(hearing.now))
-    }
-
-    /// Follows a leap of the wall clocks that the monotonic clocks deny now, and no later one.
-    pub fn accept_time(&mut self) {
-        self.leaps.accept();
-    }
-
-    pub fn contradictor(&self) -> Option<Contradictor> {
-        self.leaps.contradictor()
-    }
-
-    /// The latest time that a slot may have if it is to be closed or confirmed.
-    pub fn limit(&self) -> Option<UnixTime> {
-        if Bug::TrustOneClock.is_planted() {
-            return Some(UnixTime(u64::MAX));
+        let Hearing { now, cx, calendar, .. } = hearing;
+        self.steadiness.observe(now.monotonic, now.slept, now.wall);
+        self.wall = WallTime::of(hearing, self.steadiness.steady_for());
+        self.accepted_at.take_if(|at| cx.since(*at) > cx.timing.hung);
+        if self.is_dated {
+            let findings = self.dated.watch(hearing, self.steered(now));
+            // The first entry with clocks begins the calendar.
+            return Findings { wants_entry: findings.wants_entry || hearing.logs_clocks(), ..findings };
         }
-        self.wall_clocks.limit().map(|limit| self.leaps.lower(limit))
+        let gap = calendar.and_then(|it| it.gap());
+        let had_gap = std::mem::replace(&mut self.has_gap, gap.is_some() && hearing.is_member);
+        let event = gap.filter(|_| self.has_gap && !had_gap).map(|it| Event::TimeGap {
+            wall_ahead_seconds: it.wall_ahead_nanos / 1_000_000_000,
+            closes_in: it.closes_in,
+        });
+        Findings { event, wants_entry: self.is_entry_due(hearing) }
     }
 
-    pub fn is_within_limit(&self, time: UnixTime) -> bool {
-        self.limit().is_some_and(|limit| time <= limit)
+    /// The ledger counts only short steps as time, and sees the wall clocks only in entries. An empty log has no time to keep yet.
+    fn is_entry_due(&self, hearing: Hearing<'_>) -> bool {
+        let (Hearing { now, cx, .. }, Some(logged)) = (hearing, hearing.logged) else { return false };
+        let gap = Duration::from_nanos(self.date(now).0.abs_diff(self.ledger_time(hearing).0));
+        let every = if gap > Calendar::LEAST_GAP { cx.timing.entry_in_gap } else { cx.timing.idle_entry };
+        self.accepted_at.is_some()
+            || (self.steered(now) - logged > every && !Bug::IdleShardLogsNothing.is_planted())
+    }
+
+    /// What its frames say of the wall clocks in this slot, if it hears two machines.
+    pub fn stamp(&self, now: Now) -> Option<types::Clocks> {
+        let (WallTime { time: wall, vouched, .. }, ran) = (self.wall?, now.monotonic - self.unbroken_since);
+        Some(types::Clocks { wall, ran, vouched, is_accepted: self.accepted_at.is_some() })
+    }
+
+    /// A frame has carried that. An operator's word is for the gap that was seen, and for no later one.
+    pub fn note_frame(&mut self) {
+        self.accepted_at = None;
+    }
+
+    /// Takes an operator's word that the wall clocks are right.
+    pub fn accept_time(&mut self, cx: &Context) {
+        match self.is_dated {
+            true => self.dated.leaps.accept(),
+            false => self.accepted_at = Some(cx.awake),
+        }
+    }
+
+    /// The clock that holds dated slots back from a leap.
+    pub fn contradictor(&self) -> Option<Contradictor> {
+        self.dated()?.leaps.contradictor()
+    }
+
+    /// The latest time that a slot may have if it is to be confirmed. Only dated slots have one.
+    pub fn limit(&self) -> UnixTime {
+        self.dated().map_or(UnixTime(u64::MAX), |it| it.limit().unwrap_or_default())
+    }
+
+    /// Whether the wall clocks let it close the slots before `time`, unless it is in doubt.
+    pub fn allows(&self, hearing: Hearing<'_>, time: UnixTime) -> bool {
+        time <= self.limit() && (self.wall.is_some() || !hearing.logs_clocks())
     }
 
     fn vote_of(&self, hearing: Hearing<'_>, replica: ReplicaId) -> Option<Vote> {
@@ -190,63 +305,91 @@ impl Timekeeper {
     /// Corrects the slot clock, once a slot.
     pub fn steer(&mut self, hearing: Hearing<'_>) {
         let Hearing { now, cx, .. } = hearing;
-        let own_shard = cx.replicas().iter().filter_map(|replica| self.vote_of(hearing, replica));
-        let mut heard: Vec<_> = own_shard.collect();
-        let estimate = |vote: &Vote| vote.reading.estimate(now.monotonic);
-        let own_shard: Vec<_> = heard.iter().filter(|vote| vote.is_member).map(estimate).collect();
+        let mut heard: Vec<_> =
+            cx.replicas().iter().filter_map(|replica| self.vote_of(hearing, replica)).collect();
         if !Bug::IgnoreOtherShardsClocks.is_planted() {
             heard.extend(&self.other_clocks);
         }
         heard.sort_unstable_by_key(|vote| (!vote.is_member, vote.shard, cx.grid().rank_of(vote.node)));
-        let count = heard.iter().filter(|vote| vote.is_member).count().clamp(1, PACERS);
-        let mut pacers: Vec<_> = heard.iter().take(count).map(estimate).collect();
-        let include_other_shards = heard.iter().take(count).any(|vote| vote.shard != cx.shard());
-        let include_own_shard = heard.iter().take(count).any(|vote| vote.shard == cx.shard());
-        let walls = self.walls(now);
-        if heard.first().is_some_and(|first| !first.is_member && first.node == cx.config.me) {
-            self.slot_clock.catch_up(now.monotonic, walls);
-            pacers.clear();
-        }
-        if Bug::TrustOneClock.is_planted() {
-            self.slot_clock.set(now.monotonic, now.wall);
-        } else if !hearing.is_member && Bug::JoinerClockNeverStepsBack.is_planted() {
-            let own = self.steered(now);
-            self.slot_clock.set(now.monotonic, pacers.first().map_or(own, |first| own.max(first.earliest)));
+        let (before, followers_time) = (self.steered(now), std::mem::take(&mut self.followers_time));
+        if self.is_dated {
+            self.dated.steer(&mut self.slot_clock, hearing, &heard);
         } else {
-            let pacers = Pacers {
-                all: &pacers,
-                own_shard: &own_shard,
-                include_other_shards,
-                include_own_shard,
-                has_other_shards: cx.has_other_shards,
-            };
-            self.slot_clock.steer(now.monotonic, cx.timing.slot, pacers, walls);
+            heard.retain(|vote| vote.reading.heard_at >= self.resumed_at);
+            self.follow(hearing, &heard);
+            // The clock layer's error is in the slots that were logged, and must not be added again and again.
+            let logged = hearing
+                .logged
+                .filter(|&it| it - self.schedule_time(now) > FAR && !Bug::ClockStaysBehindLog.is_planted());
+            let told = Some(followers_time)
+                .filter(|&it| it - self.steered(now) > FAR && !Bug::PacersIgnoreFollowers.is_planted());
+            self.slot_clock.reach(now.monotonic, logged.max(told).unwrap_or_default());
+        }
+        if self.steered(now) - before > FAR && !Bug::JumpsCountAsTime.is_planted() {
+            self.unbroken_since = now.monotonic;
         }
     }
 
-    /// Once a slot, for an open replica: returns whether its own wall clock says that ledger time is far behind.
+    /// Steers by the members among those that are `heard`, in their order, or else by the first.
+    fn follow(&mut self, hearing: Hearing<'_>, heard: &[Vote]) {
+        let Hearing { now, cx, is_member, .. } = hearing;
+        let members = heard.iter().filter(|vote| vote.is_member).count();
+        self.has_met_member |= is_member || members > 0;
+        if members == 0 && heard.first().is_some_and(|first| first.node == cx.config.me) {
+            return self.guess(hearing);
+        }
+        let heard = &heard[..members.max(usize::from(!is_member)).min(heard.len())];
+        let estimates: Vec<_> = heard.iter().map(|vote| vote.reading.estimate(now.monotonic)).collect();
+        let (all, others) = estimates.split_at(heard.len().min(PACERS));
+        let is_follower = heard[..all.len()].iter().all(|vote| vote.shard != cx.shard());
+        let is_followed = is_member && !self.is_resetting(hearing);
+        self.slot_clock.steer(
+            now.monotonic,
+            cx.timing.slot,
+            Pacers { all, others, is_follower, is_followed },
+        );
+    }
+
+    /// For the clock that all follow after a cold start: gets beyond the slots that other shards may have used. Those have had as long as the
+    /// wall clocks say, and may have been a little further on when all stopped. A guess that is too late only wastes slots.
+    fn guess(&mut self, Hearing { now, cx, calendar, logged, .. }: Hearing<'_>) {
+        let last_lead = calendar
+            .filter(|it| it.slot_time > UnixTime(0))
+            .map_or(0, |it| difference(it.slot_time.0, it.wall.0));
+        let beyond_others =
+            logged.filter(|_| cx.has_other_shards && !Bug::GuessByWallClocksAlone.is_planted());
+        let guess = shifted(self.date(now), last_lead)
+            .max(beyond_others.unwrap_or_default() + Calendar::LONGEST_STEP);
+        if !self.has_met_member && self.wall.is_some() && guess - self.steered(now) > TOLERANCE / 2 {
+            self.slot_clock.reach(now.monotonic, guess);
+        }
+    }
+
+    /// Once a slot, for an open replica: returns whether its own wall clock is far ahead of the date that it would log.
     pub fn note_doubt(&mut self, Hearing { now, cx, .. }: Hearing<'_>) -> bool {
         let is_doubted = self.is_far_behind(now, now.wall) && !Bug::CloseSlotsInDoubt.is_planted();
         self.doubted_at = is_doubted.then(|| self.doubted_at.unwrap_or(cx.awake));
         is_doubted
     }
 
-    /// Whether no other clock has yet spoken against that.
+    /// Whether no other clock has yet spoken for that date.
     pub fn doubts_time(&self, hearing: Hearing<'_>) -> bool {
         self.doubted_at.is_some_and(|since| !self.is_overruled(hearing, since))
     }
 
     fn is_far_behind(&self, now: Now, wall: UnixTime) -> bool {
-        wall - self.steered(now) > MAX_LAG
+        wall - self.date(now) > MAX_LAG
     }
 
-    /// Whether another clock has spoken for the slot clock, against a doubt that arose at `since`. A recent reading of the
-    /// arbiter's can do so at once. A peer's counts once each peer has either spoken again or been given up, and the arbiter
-    /// has replied or failed to. Silence dismisses nothing.
+    /// Whether another clock has spoken against a doubt that arose at `since`. A recent reading of the arbiter's can do so at once.
+    /// A peer's counts once each peer has either spoken again or been given up, and the arbiter has replied or failed to. Silence
+    /// dismisses nothing.
     fn is_overruled(&self, hearing: Hearing<'_>, since: Moment) -> bool {
         let Hearing { now, cx, peers, arbiter, .. } = hearing;
+        // Any fresh word will do for a calendar, which goes by the majority whether that is right or not.
         let agrees = |wall: Reading| {
-            !self.is_far_behind(now, wall.estimate(now.monotonic).earliest) && self.leaps.has_say(wall.time)
+            let is_near = !self.is_far_behind(now, wall.estimate(now.monotonic).earliest);
+            self.dated().is_none_or(|it| is_near && it.leaps.has_say(wall.time))
         };
         let voters = arbiter.walls_within(cx, RECENT_FOR);
         let has_told_time = !voters.is_empty() && arbiter.has_told_time_within(now, RECENT_FOR);
@@ -265,15 +408,15 @@ impl Timekeeper {
 
     /// Whether an open member should ask the arbiter for the time now, as the members' clocks are not enough.
     pub fn needs_voters(&self, hearing: Hearing<'_>, is_in_doubt: bool) -> bool {
-        let is_needed = is_in_doubt || self.leaps.has_stepped() || !self.members_agree(hearing);
-        is_needed && !hearing.arbiter.has_told_time_within(hearing.now, ASK_EVERY)
-    }
-
-    /// Whether at least two machines are heard, and all their wall clocks agree with the slot clock.
-    fn members_agree(&self, hearing: Hearing<'_>) -> bool {
-        let Hearing { now, cx, .. } = hearing;
-        let (walls, time) = (|| hearing.walls_of(hearing.timekeepers()), self.steered(now));
-        walls().any(|(machine, _)| machine != cx.config.place.machine)
-            && walls().all(|(_, wall)| wall.estimate(now.monotonic).agrees_with(time))
+        let Hearing { now, cx, arbiter, .. } = hearing;
+        let is_alone =
+            hearing.walls_of(hearing.timekeepers()).all(|(machine, _)| machine == cx.config.place.machine);
+        let all_agree = match self.dated() {
+            Some(dated) => dated.members_agree(hearing, self.steered(now)),
+            // A witness makes no frames.
+            None if cx.is_witness() => return false,
+            None => self.wall.is_some_and(|it| it.is_unanimous) && !self.has_gap,
+        };
+        (is_in_doubt || is_alone || !all_agree) && !arbiter.has_told_time_within(now, ASK_EVERY)
     }
 }

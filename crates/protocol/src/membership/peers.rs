@@ -9,7 +9,7 @@ use types::{Epoch, Incarnation, Moment, Patience, ReplicaId, ReplicaSet, UnixTim
 
 use crate::Now;
 use crate::clock::Reading;
-use crate::clock::{PeerClock, WINDOW};
+use crate::clock::{PeerClock, WINDOW, difference};
 use crate::context::Context;
 use crate::membership::crash_limit::CrashLimit;
 use crate::membership::path_health::{PathHealth, Verdict};
@@ -43,6 +43,8 @@ struct Peer {
     newest_datagram: u64,
     newest_heartbeat: u64,
     clock: PeerClock,
+    /// When its last heartbeat came, and for how long its wall clock had then been steady.
+    steadiness: (Moment, Duration),
     path: PathHealth,
     /// What it makes of the path from this node.
     its_verdict: Verdict,
@@ -200,6 +202,7 @@ impl Peers {
             newest_datagram: header.number,
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
+            steadiness: (cx.awake, Duration::ZERO),
             path: PathHealth::default(),
             its_verdict: Verdict::default(),
             has_tried_path: true,
@@ -229,6 +232,7 @@ impl Peers {
         if let Some(heartbeat) = heartbeat {
             peer.newest_heartbeat = header.number;
             peer.its_verdict = heartbeat.verdict;
+            peer.steadiness = (cx.awake, Duration::from_secs(heartbeat.steady_seconds.into()));
             if heartbeat.report.is_resting {
                 peer.has_tried_path = heartbeat.verdict != Verdict::UNTRIED;
                 if !peer.has_tried_path {
@@ -282,6 +286,11 @@ impl Peers {
         self.peer(node)?.clock.wall()
     }
 
+    /// When that was heard, and for how long it had been steady.
+    pub fn steadiness_of(&self, node: ReplicaId) -> Option<(Moment, Duration)> {
+        self.peer(node).map(|it| it.steadiness)
+    }
+
     /// Its monotonic clock at that reading, and in which life.
     pub fn monotonic_of(&self, node: ReplicaId) -> Option<(Incarnation, Moment)> {
         self.peer(node).map(|it| (it.heard.incarnation, it.clock.monotonic))
@@ -319,8 +328,8 @@ impl Peers {
         self.peers.values_mut().for_each(|peer| peer.heard_at = awake);
     }
 
-    /// Once a slot. `own` is what this node's slot clock shows.
-    pub fn tick(&mut self, cx: &Context, now: Now, own: UnixTime) {
+    /// Once a slot. `own` is what this node's slot clock shows. A sound one has a `usual_lead` over a sound wall clock.
+    pub fn tick(&mut self, cx: &Context, now: Now, own: UnixTime, usual_lead: i64) {
         self.alive = self.alive.filter(|node| {
             let peer = &self.peers[&node];
             let limit = if peer.has_drained() {
@@ -337,13 +346,14 @@ impl Peers {
         }
         self.window_began = cx.awake;
         self.peers.values_mut().for_each(|peer| peer.clock.end_window(cx));
-        let odd = self.own_clock_is_odd(cx, own.0.abs_diff(now.wall.0));
+        let odd = self.own_clock_is_odd(cx, difference(own.0, now.wall.0), usual_lead);
         self.skewed_windows = if odd { self.skewed_windows + 1 } else { 0 };
     }
 
     /// Whether most members' clocks were intolerably far from this one in the last window. In a tie the blame goes to the
-    /// side that is further from its wall clocks.
-    fn own_clock_is_odd(&self, cx: &Context, own_wall_error: u64) -> bool {
+    /// side whose lead over its wall clocks is further from the usual one.
+    fn own_clock_is_odd(&self, cx: &Context, own_lead: i64, usual_lead: i64) -> bool {
+        let own_wall_error = own_lead.abs_diff(usual_lead);
         let (mut near, mut far, mut far_wall_error) = (1, 0, u64::MAX);
         for peer in self.alive.iter().filter_map(|node| self.peer(node)) {
             match peer
@@ -352,7 +362,10 @@ impl Peers {
                 .map(|skew| Duration::from_nanos(skew.unsigned_abs()) <= cx.timing.intolerable_skew)
             {
                 Some(true) => near += 1,
-                Some(false) => (far, far_wall_error) = (far + 1, far_wall_error.min(peer.clock.wall_error())),
+                Some(false) => {
+                    (far, far_wall_error) =
+                        (far + 1, far_wall_error.min(peer.clock.lead().abs_diff(usual_lead)))
+                }
                 None => {}
             }
         }

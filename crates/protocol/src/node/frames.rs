@@ -234,7 +234,16 @@ impl Node {
         let is_untried =
             self.peers.is_resting && !(self.paths.carries_long_datagrams(to) && self.paths.carries_calls(to));
         let verdict = if is_untried { Verdict::UNTRIED } else { self.peers.verdict_on(to) };
-        Heartbeat { report: self.report, clocks, link, newest_heartbeat, is_padded: false, verdict }
+        let steady_seconds = self.timekeeper.steady_for(now).as_secs().try_into().unwrap_or(u32::MAX);
+        Heartbeat {
+            report: self.report,
+            clocks,
+            link,
+            newest_heartbeat,
+            is_padded: false,
+            verdict,
+            steady_seconds,
+        }
     }
 
     fn link(&mut self, to: ReplicaId) -> Option<&mut Link> {

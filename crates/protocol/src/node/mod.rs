@@ -477,7 +477,7 @@ impl Node {
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        self.peers.tick(&self.cx, now, self.timekeeper.reading(now));
+        self.peers.tick(&self.cx, now, self.timekeeper.reading(now), self.timekeeper.lead_of_slots(now));
         self.measure_paths();
         self.give_up_dispensable();
         self.paths.due = self.paths.due | self.contacts_due();
@@ -493,7 +493,7 @@ impl Node {
         self.find_holdup(now);
         if self.cx.is_witness() {
             if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
-                self.ask_for_time(now, !self.timekeeper.is_within_limit(time));
+                self.ask_for_time(now, time > self.timekeeper.limit());
             }
             return;
         }
@@ -520,7 +520,10 @@ impl Node {
                 *asked = report.throttle.max(*asked);
             }
             let first_open = configuration.schedule().slot_at(time);
-            open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, replica.log.end().slot);
+            let (logged, clocks) = (replica.log.end().slot, self.timekeeper.stamp(now));
+            if open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, logged, clocks) {
+                self.timekeeper.note_frame();
+            }
         }
         self.source.tick(&mut self.cx, replica, configuration, &self.peers);
         self.backup_source.tick(replica);

@@ -264,7 +264,7 @@ impl Node {
             drain: self.drain.map(|(stage, _)| stage),
             applied: replica.map_or_else(Point::default, |replica| replica.ledger.applied()),
             durable: log.map_or_else(Point::default, |log| log.durable()),
-            ledger_time: self.timekeeper.reading(now),
+            ledger_time: self.timekeeper.ledger_time(self.hearing(now)),
             lead_nanos: self.lead_over_wall_clock(now),
             contradictor: self.timekeeper.contradictor(),
             skew_nanos: self.worst_skew(now),

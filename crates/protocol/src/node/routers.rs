@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, IdRoom, Malformed, NodeId, Outcome, ReplicaId, ReplicaSet};
+use types::{Configuration, IdRoom, Malformed, NodeId, Outcome, ReplicaId, ReplicaSet, Version};
 
 use super::Node;
 use crate::Now;
@@ -11,7 +11,7 @@ use crate::ordering::in_flight::sequencer_limit;
 use crate::ordering::sequencer::{Batch, Origin, Reply};
 use crate::transport::SplitNews;
 use crate::transport::datagram::Standing;
-use crate::transport::session::{Padding, SessionHeader, ShardView, Side, Wait};
+use crate::transport::session::{Padding, SessionHeader, ShardView, Side, Times, Wait};
 
 impl Node {
     /// Takes a batch from the router in this process. Its reply comes from [`poll_reply`](Self::poll_reply).
@@ -50,9 +50,8 @@ impl Node {
         self.routers.split_news()
     }
 
-    /// It goes by the last slot that was closed, as an idle shard has no entries to tell it that its IDs grow old.
     pub(super) fn measure_id_room(&mut self) -> Option<IdRoom> {
-        let now = self.configuration.as_ref()?.schedule().time_of(self.last_closed_slot()?);
+        let now = self.ledger_time()?;
         self.shard_state.replica_mut()?.ledger.here_mut()?.id_room(now)
     }
 
@@ -85,6 +84,10 @@ impl Node {
         self.observe(now);
         let from = (from, self.is_peer(from));
         let batches = self.routers.receive(&mut self.cx, &mut self.sequencer, from, datagram)?;
+        // A router on its own is nobody's member.
+        let told =
+            datagram.0.heartbeat.as_ref().and_then(|it| it.clocks.steered).filter(|_| !from.0.is_router());
+        told.into_iter().for_each(|time| self.timekeeper.hear_follower(time));
         batches.into_iter().for_each(|(origin, batch)| self.accept(now, origin, batch));
         Ok(())
     }
@@ -190,7 +193,11 @@ impl Node {
         let wants_padding = (self.report.may_be_unreachable && self.misses_member())
             || self.is_unanswered_for(self.cx.timing.hung / 4);
         let padding = if wants_padding { Padding::Wanted } else { Padding::None };
-        let time = self.timekeeper.time_for_others(self.hearing(now));
+        let slots = self.timekeeper.time_for_others(self.hearing(now));
+        let time = Times {
+            slots,
+            ledger: self.ledger_time().filter(|_| self.report.version >= Version::RELEASE_0_5),
+        };
         let side = Side::Replica(self.wait_for_routers(), self.told_view, time, padding);
         self.routers.poll_datagram(&self.cx, now, side, out)
     }

@@ -2,8 +2,9 @@
 
 use std::time::Duration;
 
+use ledger::Calendar;
 use types::planted::Bug;
-use types::{Configuration, Moment, Slot, UnixTime};
+use types::{Configuration, Moment, Slot, UnixTime, Version};
 
 use super::{Node, Role, ShardState};
 use crate::clock::{Hearing, Timekeeper, Vote, difference, shifted};
@@ -20,6 +21,9 @@ macro_rules! hearing {
             configuration: $node.configuration.as_ref(),
             is_member: $node.is_member(),
             committed: $node.report.committed.slot,
+            logged: $node.logged_time(),
+            calendar: $node.calendar(),
+            has_dated_slots: $node.has_dated_slots(),
         }
     };
 }
@@ -36,6 +40,34 @@ impl Node {
     ) -> T {
         let hearing = hearing!(self, now);
         work(&mut self.timekeeper, hearing)
+    }
+
+    fn calendar(&self) -> Option<Calendar> {
+        self.shard_state.replica()?.ledger.calendar()
+    }
+
+    /// When the last slot began that its shard is known to have logged. A restored shard has none before its first.
+    fn logged_time(&self) -> Option<UnixTime> {
+        let (configuration, copy) = (self.configuration.as_ref()?, self.shard_state.copy());
+        let last = copy.map_or(Slot(0), |it| it.log().end().slot).max(configuration.last_slot_before());
+        (last > Slot(0)).then(|| configuration.schedule().time_of(last))
+    }
+
+    /// A calendar begins at the time of the first slot that has clocks, so that slot is still a date.
+    fn has_dated_slots(&self) -> bool {
+        let ledger = self.shard_state.replica().map(|it| &it.ledger);
+        self.configuration.as_ref().is_none_or(|it| it.version < Version::RELEASE_0_5)
+            || ledger.is_some_and(|it| it.calendar().is_none() && it.applied().slot > Slot(0))
+    }
+
+    /// About ledger time, if it is a replica that closes slots.
+    pub fn ledger_time(&self) -> Option<UnixTime> {
+        self.last_closed_slot().map(|_| self.timekeeper.ledger_time(self.hearing(self.cx.now)))
+    }
+
+    /// What its router's questions tell the pacers.
+    pub fn time_for_pacers(&self) -> Option<UnixTime> {
+        self.timekeeper.time_for_pacers(self.hearing(self.cx.now))
     }
 
     /// Whether it has yet to hear enough of the other shards' clocks to become a member, or to close slots again.
@@ -63,22 +95,23 @@ impl Node {
         }
     }
 
-    /// Follows a leap of the wall clocks that the monotonic clocks deny now, and no later one.
+    /// Has ledger time follow the wall clocks as they are now, and no later leap.
     pub fn accept_time(&mut self) {
-        self.timekeeper.accept_time();
+        self.timekeeper.accept_time(&self.cx);
     }
 
-    /// Whether the clock lets the epoch close slots, or soon will. A log may be ahead of a clock that was set back.
+    /// Whether the clock lets the epoch close slots, or soon will.
     pub(super) fn is_time_for(&self, now: Now, configuration: &Configuration) -> bool {
-        self.timekeeper.is_within_limit(self.schedule_time(now))
+        self.timekeeper.allows(self.hearing(now), self.schedule_time(now))
             && !self.is_early_for(now, configuration)
             && !self.timekeeper.doubts_time(self.hearing(now))
     }
 
     /// Whether the epoch's first slot is so far ahead that a request would time out before it, as after a restore.
+    /// Only dated slots are waited for. Otherwise the clock jumps there.
     pub(super) fn is_early_for(&self, now: Now, configuration: &Configuration) -> bool {
-        configuration.schedule().time_of(configuration.first_slot) - self.schedule_time(now)
-            > self.cx.timing.stall
+        let wait = configuration.schedule().time_of(configuration.first_slot) - self.schedule_time(now);
+        wait > self.cx.timing.stall && configuration.version < Version::RELEASE_0_5
     }
 
     /// The last slot that may be confirmed.
@@ -86,7 +119,7 @@ impl Node {
         if Bug::ConfirmBeyondLimit.is_planted() {
             return Slot::NEVER;
         }
-        self.timekeeper.limit().map_or(Slot(0), |limit| configuration.schedule().slot_at(limit))
+        configuration.schedule().slot_at(self.timekeeper.limit())
     }
 
     /// Rule 14: answers the slots whose end the clock has passed by the skew bound. Whoever gets such an answer and then
@@ -141,7 +174,7 @@ impl Node {
     /// Once a slot, for an open replica: whether it may close the slots before `time`.
     pub(super) fn may_close_by(&mut self, now: Now, time: UnixTime) -> bool {
         let is_doubted = self.with_timekeeper(now, Timekeeper::note_doubt);
-        let is_allowed = self.timekeeper.is_within_limit(time);
+        let is_allowed = self.timekeeper.allows(self.hearing(now), time);
         self.ask_for_time(now, is_doubted || !is_allowed);
         is_allowed && !self.timekeeper.doubts_time(self.hearing(now)) && !self.is_resetting_clock()
     }
@@ -183,12 +216,9 @@ impl Node {
         skews.chain([self.peers.worst_skew()]).max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 
-    /// How many nanoseconds ledger time is ahead of this node's own wall clock. It has come at least as far as the log.
+    /// How many nanoseconds ledger time is ahead of this node's own wall clock. With dated slots it has come at least as far as the log.
     pub(super) fn lead_over_wall_clock(&self, now: Now) -> i64 {
-        let logged = self.configuration.as_ref().zip(self.shard_state.copy());
-        let logged = logged.map_or(UnixTime(0), |(configuration, copy)| {
-            configuration.schedule().time_of(copy.log().end().slot)
-        });
-        difference(self.timekeeper.steered(now).max(logged).0, now.wall.0)
+        let logged = self.logged_time().filter(|_| self.has_dated_slots()).unwrap_or_default();
+        difference(self.timekeeper.ledger_time(self.hearing(now)).max(logged).0, now.wall.0)
     }
 }

@@ -7,7 +7,7 @@
 //! Meanwhile the replica knows only what the ledger showed as it left. That is never ahead of the truth, and to everybody else
 //! it looks as if the entries had yet to be applied. Whatever needs the ledger itself waits for its return.
 
-use ledger::{Ledger, Stats};
+use ledger::{Calendar, Ledger, Stats};
 use types::{Entry, Epoch, HashKey, Lineage, Point, ReplicaId, Slot};
 
 use crate::ordering::pending_results::ResultsOf;
@@ -96,6 +96,7 @@ pub struct Receipt {
     lineage: Lineage,
     hash_key: HashKey,
     stats: Stats,
+    calendar: Option<Calendar>,
     id_refusals: u64,
     trail_bytes: usize,
     differs_at: Option<Slot>,
@@ -117,7 +118,7 @@ macro_rules! shown {
 
 impl LedgerSeat {
     shown!(applied: Point, lineage: Lineage, hash_key: HashKey, stats: Stats, id_refusals: u64, trail_bytes: usize);
-    shown!(differs_at: Option<Slot>);
+    shown!(differs_at: Option<Slot>, calendar: Option<Calendar>);
 
     pub fn here(&self) -> Option<&Ledger> {
         if let Self::Here(ledger) = self { Some(ledger) } else { None }
@@ -133,6 +134,7 @@ impl LedgerSeat {
             lineage: self.lineage(),
             hash_key: self.hash_key(),
             stats: self.stats(),
+            calendar: self.calendar(),
             id_refusals: self.id_refusals(),
             trail_bytes: self.trail_bytes(),
             differs_at: self.differs_at(),

@@ -18,7 +18,10 @@ use std::time::Duration;
 
 use ledger::Ledger;
 use types::planted::Bug;
-use types::{Configuration, Decided, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders};
+use types::{
+    Clocks, Configuration, Decided, Entry, Moment, Point, ReplicaId, ReplicaSet, Scope, Slot, TopSenders,
+    Version,
+};
 
 use crate::Disagreement;
 use crate::context::Context;
@@ -86,7 +89,12 @@ impl OpenEpoch {
             members: member_set.iter().map(member).collect(),
             closed,
             has_closed_any: false,
-            merge: Merge::new(member_set.replicas(), closed, Scope::of(configuration)),
+            merge: Merge::new(
+                member_set.replicas(),
+                closed,
+                Scope::of(configuration),
+                configuration.version >= Version::RELEASE_0_5,
+            ),
             unconfirmed: VecDeque::new(),
             last_confirmed: None,
             pending_results: PendingResults::default(),
@@ -146,7 +154,7 @@ impl OpenEpoch {
         self.wanted = self.wanted.max(slot.min(self.closed.next()));
     }
 
-    /// Closes every slot before `open`. The log so far ends at `logged`.
+    /// Closes every slot before `open`. The log so far ends at `logged`. Returns whether any of them got a frame.
     pub fn close_slots(
         &mut self,
         cx: &mut Context,
@@ -154,10 +162,11 @@ impl OpenEpoch {
         open: Slot,
         throttle: Throttle,
         logged: Slot,
-    ) {
+        clocks: Option<Clocks>,
+    ) -> bool {
         let count = open.0.saturating_sub(self.closed.0 + 1);
         if count == 0 {
-            return;
+            return false;
         }
         if let Some((slot, digests)) = self.untold.take() {
             let digests = Decided::encode(digests);
@@ -168,7 +177,7 @@ impl OpenEpoch {
         cx.counters.slots_closed += counted;
         cx.counters.slots_late += counted - 1;
         let first = open.0 - count.min(MAX_SLOTS_FILLED);
-        let last = Slot(open.0 - 1);
+        let (last, mut has_framed) = (Slot(open.0 - 1), false);
         for slot in (first..open.0).map(Slot) {
             let is_idle = cx.awake >= self.next_empty_entry;
             let expects_commands = !is_idle || !sequencer.is_idle();
@@ -184,6 +193,11 @@ impl OpenEpoch {
                 self.links().for_each(|link| link.send(Message::Record(slot, &digests)));
                 self.merge.handle_record(slot, digests);
             }
+            if let Some(clocks) = clocks.filter(|_| self.merge.has_clocks()) {
+                self.links().for_each(|link| link.send(Message::Clocks(slot, clocks)));
+                self.merge.handle_clocks(slot, clocks);
+            }
+            has_framed = true;
             let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
             self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
             self.merge.handle_commands(cx.me(), slot, commands).expect("a slot is closed once (Rule 2)");
@@ -191,6 +205,7 @@ impl OpenEpoch {
         self.closed = last;
         self.merge.handle_closed(cx.me(), last);
         self.links().for_each(|link| link.close(last));
+        has_framed
     }
 
     /// The last slot that it has closed, if it has closed any.
@@ -213,6 +228,7 @@ impl OpenEpoch {
                     | Message::ResultsDigest(..)
                     | Message::Decided(..)
                     | Message::Record(..)
+                    | Message::Clocks(..)
                         if id.is_witness() =>
                     {
                         Err(Disagreement::Protocol("a witness sent commands or results"))
@@ -230,6 +246,10 @@ impl OpenEpoch {
                     }
                     Message::Record(slot, digests) => {
                         self.merge.handle_record(slot, digests.to_vec());
+                        Ok(())
+                    }
+                    Message::Clocks(slot, clocks) => {
+                        self.merge.handle_clocks(slot, clocks);
                         Ok(())
                     }
                     Message::TopSenders(senders) => {
@@ -254,7 +274,7 @@ impl OpenEpoch {
         Ok(())
     }
 
-    /// Appends each slot that all sequencers have closed to the log. Slots after `allowed` wait for the wall clocks
+    /// Appends each slot that all sequencers have closed to the log. Dated slots after `allowed` wait for the wall clocks
     /// (Rule 5). Returns whether time ran out before the last of the others.
     pub fn append(
         &mut self,

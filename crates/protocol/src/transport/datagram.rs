@@ -4,7 +4,7 @@
 //! receiver, and the last carries a [`Heartbeat`]. A heartbeat states the sender's whole situation afresh, so nothing
 //! in it ever needs retransmission: the next one replaces it.
 //!
-//! On the wire: `version u8 | postcard(Header) | piece | xxh3 of all that, u64`. Fields have no names here, as every slot has
+//! On the wire: `version u8 | postcard(Header) | the fields that version 17 added | piece | xxh3 of all that, u64`. Fields have no names here, as every slot has
 //! many headers. So any change of a header or of what the pieces carry takes a new [`Version`], whose number comes first.
 
 use std::time::Duration;
@@ -12,13 +12,13 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
 use types::{
-    ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, ReplicaId,
+    ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, Reader, ReplicaId,
     ReplicaSet, ShardId, Slot, UnixTime, Version, Versions,
 };
 
 pub use crate::membership::path_health::Verdict;
 use crate::transport::link::LinkState;
-use crate::transport::session::SessionHeader;
+use crate::transport::session::{SessionHeader, SessionHeartbeat};
 use crate::{Cause, Unhealthy};
 
 /// A datagram needs no later version than this, unless it has something of one.
@@ -27,7 +27,7 @@ const FIRST_OF_THIS_LAYOUT: Version = Version(14);
 /// The most that a datagram without a heartbeat needs besides its piece.
 pub const PIECE_OVERHEAD: usize = 72;
 /// The most that a datagram with a heartbeat needs besides its piece.
-pub const HEARTBEAT_OVERHEAD: usize = 540;
+pub const HEARTBEAT_OVERHEAD: usize = 544;
 
 /// The start of every datagram.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,6 +78,9 @@ pub struct Heartbeat {
     pub is_padded: bool,
     /// What it makes of the path from the receiver.
     pub verdict: Verdict,
+    /// For how long its wall clock has been [steady](types::Steadiness). It follows the header, since version 17.
+    #[serde(skip)]
+    pub steady_seconds: u32,
 }
 
 /// Some of an epoch's members, by their ranks, as a heartbeat has no room for another [`ReplicaSet`]. Only the first 16 can be in it.
@@ -292,6 +295,10 @@ impl Header {
     pub fn version(&self) -> Version {
         match self {
             Self::Frame(FrameHeader { heartbeat: Some(heartbeat), .. }) => heartbeat.report.version,
+            Self::ToRouter(SessionHeader {
+                heartbeat: Some(SessionHeartbeat { ledger_time: Some(_), .. }),
+                ..
+            }) => Version::RELEASE_0_5,
             _ => FIRST_OF_THIS_LAYOUT,
         }
     }
@@ -301,6 +308,13 @@ impl Header {
         out.clear();
         out.push(self.version().0 as u8);
         postcard::to_io(self, &mut *out).expect("a header always serializes");
+        match self {
+            _ if self.version() < Version::RELEASE_0_5 => {}
+            Self::Frame(it) => out.extend(it.heartbeat.iter().flat_map(|it| it.steady_seconds.to_le_bytes())),
+            Self::ToRouter(it) => out
+                .extend(it.heartbeat.iter().flat_map(|it| it.ledger_time).flat_map(|it| it.0.to_le_bytes())),
+            Self::ToReplica(_) => {}
+        }
         out.extend_from_slice(piece[0]);
         out.extend_from_slice(piece[1]);
         let checksum = Digest::default().then(out);
@@ -321,20 +335,31 @@ impl Header {
         }
         let is_spoken =
             |byte: u8| (FIRST_OF_THIS_LAYOUT..=Versions::CURRENT.newest).contains(&Version(byte.into()));
-        let Some((_, rest)) = body.split_first().filter(|(version, _)| is_spoken(**version)) else {
+        let Some((&version, rest)) = body.split_first().filter(|(version, _)| is_spoken(**version)) else {
             return Err(Malformed("a datagram is of a version that this program does not speak"));
         };
-        postcard::take_from_bytes(rest).map_err(|_| Malformed("a datagram's header cannot be read"))
+        let (mut header, rest) =
+            postcard::take_from_bytes(rest).map_err(|_| Malformed("a datagram's header cannot be read"))?;
+        let mut rest = Reader::new(rest);
+        match &mut header {
+            _ if Version(version.into()) < Version::RELEASE_0_5 => {}
+            Self::Frame(FrameHeader { heartbeat: Some(it), .. }) => it.steady_seconds = rest.u32()?,
+            Self::ToRouter(SessionHeader { heartbeat: Some(it), .. }) => {
+                it.ledger_time = Some(UnixTime(rest.u64()?))
+            }
+            _ => {}
+        }
+        Ok((header, rest.rest()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use types::{Configuration, HashKey, Reader, Settings, ShardMap, TopSenders};
+    use types::{Configuration, HashKey, Settings, ShardMap, TopSenders};
 
     use super::*;
     use crate::transport::MIN_DATAGRAM_BYTES;
-    use crate::transport::session::{DialId, Padding, SessionHeartbeat, SessionId, ShardView, Wait};
+    use crate::transport::session::{DialId, Padding, SessionId, ShardView, Wait};
     use crate::{Names, Reason};
 
     fn largest() -> FrameHeader {
@@ -402,6 +427,7 @@ mod tests {
                 newest_heartbeat: most,
                 is_padded: true,
                 verdict: Verdict::Good,
+                steady_seconds: u32::MAX,
             }),
         }
     }
@@ -429,6 +455,7 @@ mod tests {
             // Only a router gives these, and it has no view.
             top_senders: None,
             padding: Padding::Wanted,
+            ledger_time: Some(UnixTime(most)),
         });
         SessionHeader {
             shard: ShardId(u16::MAX),
@@ -466,6 +493,29 @@ mod tests {
             size(Header::ToRouter(SessionHeader { heartbeat: None, ..largest_of_a_session() }))
                 <= PIECE_OVERHEAD
         );
+    }
+
+    #[test]
+    fn what_version_17_added_is_written_only_under_it() {
+        let again = |header: &Header| {
+            let mut out = Vec::new();
+            header.encode([b"piece", b""], &mut out);
+            let (header, piece) = Header::decode(&out).unwrap();
+            assert_eq!(piece, b"piece");
+            (out[0], header)
+        };
+        let to_router = Header::ToRouter(largest_of_a_session());
+        assert_eq!(again(&to_router), (17, to_router));
+        let old = |steady_seconds| {
+            let it = largest().heartbeat.unwrap();
+            let heartbeat = Heartbeat {
+                report: Report { version: Version::PREVIOUS, ..it.report },
+                steady_seconds,
+                ..it
+            };
+            Header::Frame(FrameHeader { heartbeat: Some(heartbeat), ..largest() })
+        };
+        assert_eq!(again(&old(7)), (16, old(0)));
     }
 
     #[test]

@@ -97,6 +97,9 @@ pub struct SessionHeartbeat {
     pub top_senders: Option<TopSenders>,
     /// Its part in a test of the path.
     pub padding: Padding,
+    /// About the ledger time of a replica that closes slots. It follows the header, since version 17.
+    #[serde(skip)]
+    pub ledger_time: Option<UnixTime>,
 }
 
 /// A replica that misses a member has its routers show whether their longest datagrams reach it. If they do not, the fault
@@ -151,10 +154,19 @@ pub struct ShardView {
 /// Which end of a session this is, and what that end tells the other.
 #[derive(Clone, Copy, Debug)]
 pub enum Side {
-    /// It says whether it waits for answers or for a sign of life, and who sends most.
-    Router(Wait, Option<TopSenders>),
-    /// It also gives its view of the shard and the time on its slot clock if that is set, and may ask for padding.
-    Replica(Wait, ShardView, Option<UnixTime>, Padding),
+    /// It says whether it waits for answers or for a sign of life, who sends most, and how far the slot clock of a member in its process has come.
+    Router(Wait, Option<TopSenders>, Option<UnixTime>),
+    /// It gives its view of the shard and of the time, and may ask for padding.
+    Replica(Wait, ShardView, Times, Padding),
+}
+
+/// What a replica tells routers of the time.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Times {
+    /// What its slot clock shows, if that is set.
+    pub slots: Option<UnixTime>,
+    /// About ledger time. Before version 17 the slot clock tells it.
+    pub ledger: Option<UnixTime>,
 }
 
 /// One end of a session.
@@ -394,7 +406,9 @@ impl Session {
 
     fn heartbeat(&mut self, now: Now, side: Side) -> SessionHeartbeat {
         let (wait, view, time, padding, top_senders) = match side {
-            Side::Router(wait, top_senders) => (wait, None, None, Padding::None, top_senders),
+            Side::Router(wait, top_senders, slots) => {
+                (wait, None, Times { slots, ledger: None }, Padding::None, top_senders)
+            }
             Side::Replica(wait, view, time, padding) => (wait, Some(view), time, padding, None),
         };
         let wait = if self.is_settled() { wait } else { wait.max(Wait::Asking) };
@@ -411,13 +425,14 @@ impl Session {
                 steady_lag: None,
                 monotonic: now.monotonic,
                 wall: now.wall,
-                steered: time,
-                reading: time.unwrap_or_default(),
+                steered: time.slots,
+                reading: time.slots.unwrap_or_default(),
                 lag,
             },
             view,
             top_senders,
             padding,
+            ledger_time: time.ledger,
         }
     }
 }

@@ -122,6 +122,8 @@ struct Context {
     route_limit: usize,
     /// Whether the replica in this process needs frequent readings of other slot clocks.
     is_setting_clock: bool,
+    /// How far its slot clock had come at the last tick or since, if it is a member. Pacers that are far behind go there.
+    time_for_pacers: Option<UnixTime>,
     /// Whether that replica is no member. Its gateways have then been sent elsewhere, and most have repeated their requests there.
     is_deserted: bool,
     /// The shards whose routes are active, in the order of their turns.
@@ -246,8 +248,12 @@ pub struct Forwarder {
     next_tick: Moment,
     /// Older IDs are refused here. It stays zero unless the retry window is enforced.
     oldest_id_millis: u64,
-    /// As of the last tick. No answer depends on it, so the wall clock may stand in.
+    /// As of the last tick.
     ledger_millis: u64,
+    /// What the replica in this process has said since then.
+    own_ledger_time: Option<UnixTime>,
+    /// Whether it knows the version in use to be one before 17, under which replicas tell the date only by their slots.
+    has_dated_slots: bool,
 }
 
 impl Forwarder {
@@ -261,6 +267,7 @@ impl Forwarder {
             batch_cost: batch_cost(settings),
             route_limit: sequencer_limit(settings, tuning),
             is_setting_clock: false,
+            time_for_pacers: None,
             is_deserted: false,
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot),
@@ -300,6 +307,8 @@ impl Forwarder {
             next_tick: now.monotonic,
             oldest_id_millis: 0,
             ledger_millis: 0,
+            own_ledger_time: None,
+            has_dated_slots: false,
             cx,
         };
         forwarder.find_pacer_shards();
@@ -351,7 +360,7 @@ impl Forwarder {
         std::mem::take(&mut self.cx.new_crowds)
     }
 
-    /// About the ledger's time, or zero before the first tick.
+    /// About the ledger's time, or zero while no replica tells it.
     pub(crate) fn ledger_millis(&self) -> u64 {
         self.ledger_millis
     }
@@ -420,10 +429,12 @@ impl Forwarder {
             let time = median_time(self.slot_clocks().map(|vote| vote.reading), now.monotonic);
             self.next_tick =
                 now.monotonic + self.time_to_next_tick(time.unwrap_or(UnixTime(now.monotonic.0)));
-            self.ledger_millis = time.unwrap_or(now.wall).millis();
-            if self.cx.config.me.is_router() {
-                self.note_ledger_time(time);
-            }
+            let told = || {
+                self.pacer_shards.iter().filter_map(|it| self.routes[it.index()].ledger_time(&self.cx)).min()
+            };
+            let date = self.own_ledger_time.or_else(told).or(time.filter(|_| self.has_dated_slots));
+            self.own_ledger_time = None;
+            self.note_ledger_time(date);
         }
         let mut active = std::mem::take(&mut self.cx.active);
         for shard in active.iter().filter(|&&shard| is_tick || self.stirred.contains(shard)) {
@@ -502,6 +513,7 @@ impl Forwarder {
     /// A shard forgets IDs only when its memory is full (Rule 12). Enforcing the window makes a quiet cluster, such as
     /// one for development, refuse the same IDs as a busy one. The refusal has no effect, so a wrong time here is safe.
     fn note_ledger_time(&mut self, time: Option<UnixTime>) {
+        self.ledger_millis = time.unwrap_or_default().millis();
         if let Some(time) = time.filter(|_| self.cx.config.tuning.enforce_retry_window) {
             self.oldest_id_millis = time.millis().saturating_sub(self.cx.config.settings.retry_window_millis);
         }
@@ -548,8 +560,8 @@ impl Forwarder {
         if std::mem::replace(&mut self.own_shard, replica.shard()) != replica.shard() {
             self.find_pacer_shards();
         }
-        let closed = replica.configuration().zip(replica.last_closed_slot());
-        self.note_ledger_time(closed.map(|(configuration, slot)| configuration.schedule().time_of(slot)));
+        self.cx.time_for_pacers = replica.time_for_pacers();
+        self.own_ledger_time = replica.ledger_time();
         self.cx.is_setting_clock = replica.is_setting_clock();
         self.cx.is_deserted = !view.is_member;
         self.shard_map = self.shard_map.take().or(view.shard_map.map(ShardMap::from));
@@ -586,6 +598,7 @@ impl Forwarder {
 
     /// Takes up news of the version in use.
     pub fn learn_version(&mut self, version: types::Version) {
+        self.has_dated_slots = version < types::Version::RELEASE_0_5;
         self.cx.tries_paths |= version >= types::Version::CHECKED;
     }
 
@@ -727,7 +740,12 @@ mod tests {
                 session.receive(now, (&header, piece), |_| Ok(())).unwrap();
                 session.write(
                     now,
-                    Side::Replica(Wait::Idle, view, Some(now.wall), Padding::None),
+                    Side::Replica(
+                        Wait::Idle,
+                        view,
+                        protocol::transport::session::Times { slots: Some(now.wall), ledger: Some(now.wall) },
+                        Padding::None,
+                    ),
                     MIN_DATAGRAM_BYTES,
                     &mut out,
                 );

@@ -368,6 +368,13 @@ impl Route {
         sources.filter_map(|target| target.slot_clock(cx))
     }
 
+    /// The earliest ledger time that those replicas tell.
+    pub fn ledger_time(&self, cx: &Context) -> Option<types::UnixTime> {
+        let sources =
+            self.targets.iter().filter(|it| self.clock_sources.contains(it.id) && !it.is_silent(cx));
+        sources.filter_map(|target| target.ledger_time).min()
+    }
+
     pub fn handle_datagram(
         &mut self,
         cx: &mut Context,

@@ -37,6 +37,8 @@ pub struct Target {
     waits_since: Moment,
     /// How it asks, as of the last tick.
     wait: Wait,
+    /// About its ledger time, as it last said.
+    pub ledger_time: Option<types::UnixTime>,
     /// When it could last be given requests.
     pub usable_at: Moment,
     /// Until then any other replica is preferred, because a session with this one failed.
@@ -65,6 +67,7 @@ impl Target {
             insisted_at: cx.awake,
             waits_since: cx.awake,
             wait: Wait::Asking,
+            ledger_time: None,
             usable_at: cx.awake,
             avoided_until: cx.awake,
             broken_until: cx.awake,
@@ -167,8 +170,8 @@ impl Target {
             }
             Ok(())
         });
-        if let Some(view) = heartbeat.map_err(SessionEnd::Broken)?.and_then(|heartbeat| heartbeat.view) {
-            self.view = view;
+        if let Some(heartbeat) = heartbeat.map_err(SessionEnd::Broken)? {
+            (self.view, self.ledger_time) = (heartbeat.view.unwrap_or(self.view), heartbeat.ledger_time);
         }
         if header.is_padded() {
             self.trial.pass();
@@ -292,7 +295,7 @@ impl Target {
         }
         session.write(
             now,
-            Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait), self.top_senders),
+            Side::Router(self.asked.map_or(Wait::Idle, |_| self.wait), self.top_senders, cx.time_for_pacers),
             cx.datagram_bytes.get(&self.node).copied().unwrap_or(MIN_DATAGRAM_BYTES),
             out,
         );

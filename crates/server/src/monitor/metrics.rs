@@ -260,9 +260,15 @@ impl Subject<'_> {
             "Slots closed only after the next had ended too",
             status.counters.slots_late,
         );
-        page.gauge("ledger_time_seconds", "The slot clock, as Unix time", status.ledger_time.0 as f64 / 1e9);
+        page.gauge("ledger_time_seconds", "Ledger time, as Unix time", status.ledger_time.0 as f64 / 1e9);
         let help = "How far ledger time is ahead of this node's wall clock";
         page.gauge("ledger_time_lead_seconds", help, status.lead_nanos as f64 / 1e9);
+        let help = "How far most wall clocks are ahead of ledger time, which has yet to believe them";
+        page.gauge(
+            "time_gap_seconds",
+            help,
+            status.time_gap().map_or(0.0, |it| it.wall_ahead_nanos as f64 / 1e9),
+        );
         let (skew, bound) =
             (status.skew_nanos as f64 / 1e9, self.cluster.tuning.skew_bound_micros as f64 / 1e6);
         let help = "How far the farthest slot clock is ahead, of a peer or a voter of another shard";

@@ -438,6 +438,18 @@ impl<'a> Overview<'a> {
                 .filter(|_| status.holdup != Some(Holdup::FullLog))
                 .map(|unhealthy| self.explain(unhealthy, status.shard)),
             status.holdup.map(|holdup| holdup.to_string()),
+            status.time_gap().map(|gap| {
+                let (side, cure) = match gap.wall_ahead_nanos > 0 {
+                    true => ("behind", "if they are right, `clockwork recover accept-time` closes the gap now"),
+                    false => ("ahead of", "see ClockworkTimeGap in docs/operating/runbook.md"),
+                };
+                let (gap, wait) = (gap.wall_ahead_nanos.unsigned_abs() / 1_000_000_000, gap.closes_in.as_secs());
+                format!("ledger time is {gap} s {side} most wall clocks, and meets them in {wait} s; {cure}")
+            }),
+            status.ledger.as_ref().and_then(|it| Some((it.holes.first()?.start, it.holes.last()?.end))).map(|(first, last)| {
+                let [first, last] = [first, last].map(|it| crate::output::date(types::UnixTime(it.saturating_mul(1_000_000))));
+                format!("it has forgotten IDs that were dated ahead, so some made from {first} to {last} will be too_old")
+            }),
             status.contradictor.map(|clock| {
                 let or_else = match clock {
                     protocol::Contradictor::Monotonic => ", or if they are right, see `clockwork recover accept-time`",
@@ -446,7 +458,7 @@ impl<'a> Overview<'a> {
                 format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right{or_else}")
             }),
             (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none() && status.holdup.is_none()).then(|| {
-                "it waits for two wall clocks to bear out ledger time; check the clocks and the arbiter"
+                "it waits for the wall clock of a second machine; check the arbiter, and before finalizing the clocks too"
                     .into()
             }),
             (state == State::Stalled && !unheard.is_empty())

@@ -6,7 +6,7 @@ use types::{Digest, Incarnation, Moment, Tuning, UnixTime};
 
 use crate::Now;
 use crate::clock::slot_clock::{Pacers, SlotClock};
-use crate::clock::{Estimate, PACERS, PeerClock, difference, shifted};
+use crate::clock::{PACERS, PeerClock, difference, shifted};
 use crate::transport::datagram::Clocks;
 
 const NOON: UnixTime = UnixTime(1_800_000_000_000_000_000);
@@ -80,14 +80,11 @@ fn greatest_skew(depth: usize, mean_jitter_micros: f64) -> u64 {
             let all = Vec::from_iter(
                 pacers.iter().filter_map(|(_, it)| Some(it.slot_clock()?.estimate(now.monotonic))),
             );
-            let pacers = Pacers {
-                all: &all,
-                own_shard: &[],
-                include_other_shards: true,
-                include_own_shard: false,
-                has_other_shards: true,
-            };
-            clock.steer(now.monotonic, STEP, pacers, Estimate { earliest: now.wall, latest: now.wall });
+            clock.steer(
+                now.monotonic,
+                STEP,
+                Pacers { all: &all, others: &[], is_follower: true, is_followed: true },
+            );
         }
         let times = || machines.iter().map(|it| it.time(nanos).0);
         greatest = greatest.max(times().max().unwrap() - times().min().unwrap());

@@ -1,6 +1,6 @@
 //! What travels in a link's stream: `tag u8 | slot or attempt u64 | length u32 | body`.
 
-use types::{Digest, Malformed, Outcome, Point, Position, Reader, Slot};
+use types::{Clocks, Digest, Malformed, Outcome, Point, Position, Reader, Slot};
 
 use crate::Reply;
 
@@ -19,6 +19,8 @@ pub enum Message<'a> {
     Decided(Slot, &'a [u8]),
     /// From the first replica to the other members, ahead of its commands in the slot: the digests that the entry records. Since version 16.
     Record(Slot, &'a [u8]),
+    /// From a member to the others, ahead of its commands in the slot: what the clocks say. Since version 17.
+    Clocks(Slot, Clocks),
     /// From a replica to the others: who has sent most through its routers.
     TopSenders(types::TopSenders),
     /// From a router to a replica: the number of an attempt, what has been [refused](crate::Batch::refused), and its requests.
@@ -38,6 +40,7 @@ const UNDECIDED: u8 = 6;
 const TOP_SENDERS: u8 = 7;
 const SPLITS: u8 = 8;
 const RECORD: u8 = 9;
+const CLOCKS: u8 = 10;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -56,6 +59,7 @@ impl<'a> Message<'a> {
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
             Self::Decided(slot, digests) => send(RESULTS_DIGEST, 0, &[&slot.0.to_le_bytes(), digests]),
             Self::Record(slot, digests) => send(RECORD, slot.0, &[digests]),
+            Self::Clocks(slot, clocks) => send(CLOCKS, slot.0, &[&clocks.to_bytes()]),
             Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
             Self::Splits(news) => send(SPLITS, 0, &[news]),
             Self::Requests(attempt, refused, requests) => {
@@ -80,6 +84,7 @@ impl<'a> Message<'a> {
             COMMANDS => Self::Commands(Slot(number), body),
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
             RECORD => Self::Record(Slot(number), body),
+            CLOCKS => Self::Clocks(Slot(number), Clocks::decode(&mut fields)?),
             RESULTS_DIGEST if number == 0 => Self::Decided(Slot(fields.u64()?), fields.rest()),
             RESULTS_DIGEST => Self::ResultsDigest(Slot(number), Digest(fields.u64()?)),
             TOP_SENDERS => Self::TopSenders(types::TopSenders::decode(&mut fields)?),

@@ -11,7 +11,8 @@ use types::time_count::{LEAP_WAIT, LeapWait};
 use types::{BrokenCount, Incarnation, MachineTime, Moment, UnixTime, VoterCount};
 
 use super::elapsed::Elapsed;
-use super::{MAX_LEAP, SteadyTime, TOLERANCE};
+use super::{MAX_LEAP, SteadyTime};
+use crate::clock::TOLERANCE;
 
 /// What a node hears of the time at one instant. `S` names a source of readings.
 pub struct ClocksHeard<'a, S> {

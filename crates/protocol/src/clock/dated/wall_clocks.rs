@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use types::planted::Bug;
 use types::{Moment, UnixTime};
 
-use super::{Estimate, MAX_LEAD, Reading, reached_by_most};
+use crate::clock::{Estimate, MAX_LEAD, Reading, reached_by_most};
 
 /// One machine's word is never enough.
 const LEAST_MACHINES: usize = 2;

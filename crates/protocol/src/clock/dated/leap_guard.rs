@@ -9,8 +9,9 @@ use std::time::Duration;
 use types::planted::Bug;
 use types::{MachineTime, Moment, ReplicaId, Slot, UnixTime};
 
-use super::hearing::{Hearing, OfMachine, RECENT_FOR, count_once};
 use super::{ClocksHeard, Denial, MAX_LEAP, SteadyTime, WallClocks};
+use crate::clock::hearing::{Hearing, OfMachine, RECENT_FOR};
+use crate::clock::timekeeper::Findings;
 use crate::transport::datagram::{Clocks, TimeSeen};
 use crate::{Contradictor, Event};
 
@@ -24,15 +25,6 @@ enum Reader {
     Process(ReplicaId),
     /// One of the arbiter's voters, by its machine.
     Arbiter(u32),
-}
-
-/// What a node must do once it has looked at the clocks.
-#[derive(Default)]
-pub struct Findings {
-    /// For the operator.
-    pub event: Option<Event>,
-    /// Whether the log should have an entry, even if no command comes.
-    pub wants_entry: bool,
 }
 
 #[derive(Default)]
@@ -230,5 +222,14 @@ impl LeapGuard {
         let (clock, (reading, _)) = contradictor.zip(earliest).filter(|_| is_news)?;
         let reading = self.denial.seen().filter(|_| !is_by_wall_clock).unwrap_or(reading);
         Some(Event::TimeContradicted { clock, seconds: (most - reading).as_secs() })
+    }
+}
+
+/// Adds the first reading of each machine that is not yet `counted`, until there are `most`.
+fn count_once(counted: &mut Vec<OfMachine>, readings: impl Iterator<Item = OfMachine>, most: usize) {
+    for (machine, reading) in readings {
+        if counted.len() < most && counted.iter().all(|&(other, _)| other != machine) {
+            counted.push((machine, reading));
+        }
     }
 }
