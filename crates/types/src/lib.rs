@@ -45,6 +45,7 @@ pub mod tagged;
 mod time;
 pub mod time_count;
 mod top_senders;
+mod upgrade_state;
 mod version;
 
 pub use annotations::{Annotations, Currency, EncodedAnnotations};
@@ -81,4 +82,5 @@ pub use statement::{OpenHold, Statement};
 pub use steadiness::Steadiness;
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
 pub use top_senders::{SenderKey, TopSenders};
+pub use upgrade_state::UpgradeState;
 pub use version::{Admission, Version, VersionState, Versions, WrongRelease};

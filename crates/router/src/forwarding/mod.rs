@@ -145,8 +145,6 @@ struct Context {
     strays: Vec<(ShardId, Pending)>,
     /// Whether a split has ever been heard of. Until then no result can be `moved`.
     knows_of_splits: bool,
-    /// Whether every replica returns padded datagrams.
-    tries_paths: bool,
     dials: u64,
     attempts: u64,
     counters: ForwarderCounters,
@@ -280,7 +278,6 @@ impl Forwarder {
             split_news: BTreeMap::new(),
             strays: Vec::new(),
             knows_of_splits: false,
-            tries_paths: false,
             dials: 0,
             attempts: 0,
             counters: ForwarderCounters::default(),
@@ -599,7 +596,6 @@ impl Forwarder {
     /// Takes up news of the version in use.
     pub fn learn_version(&mut self, version: types::Version) {
         self.has_dated_slots = version < types::Version::RELEASE_0_5;
-        self.cx.tries_paths |= version >= types::Version::CHECKED;
     }
 
     /// Whether it can get requests decided for some shard.
