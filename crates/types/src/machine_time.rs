@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::time_count::{LeapWait, MAX_LEAP, TimeCount};
-use crate::{Incarnation, Moment, Steadiness, UnixTime};
+use crate::{Incarnation, Moment, UnixTime};
 
 /// How many counts a voter keeps besides its first.
 const FALLBACKS: usize = 3;
@@ -25,7 +25,7 @@ pub struct MachineTime {
     /// How far that clock bears its wall clock out. It counts only while slots tell the date, before version 17.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub count: Option<VoterCount>,
-    /// For how long its wall clock had been [steady](Steadiness). Release 0.4 does not say.
+    /// For how long its wall clock had been [steady](crate::Steadiness). Release 0.4 does not say.
     #[serde(default, skip_serializing_if = "Duration::is_zero")]
     pub steady_for: Duration,
 }

@@ -264,6 +264,7 @@ fn check_validity(attempt: &Record, terms: &Terms, report: &mut Report) {
     let error = (terms.ledger_time_error + terms.clock_error).as_millis() as i128;
     let earliest = i128::from(attempt.sent_ns / 1_000_000) - error;
     let latest = i128::from(attempt.answered_ns.div_ceil(1_000_000)) + error;
+    let wall_beyond_error = terms.wall_lead.saturating_sub(terms.ledger_time_error).as_millis() as i128;
     let made = (!attempt.kind.is_read()).then(|| i128::from(attempt.id_millis()));
     let is_future_at = |now| made.is_some_and(|made| made > now + FUTURE_MILLIS);
     let may_be_old = made.is_some_and(|made| made + terms.retry_window.as_millis() as i128 <= latest);
@@ -276,7 +277,7 @@ fn check_validity(attempt: &Record, terms: &Terms, report: &mut Report) {
         }
         _ if attempt.class() != Class::Decided => return,
         _ if !attempt.makes_sense() => "a request with a bad kind or amount was decided",
-        _ if is_future_at(latest) => "an ID over 60 s in the future was decided",
+        _ if is_future_at(latest + wall_beyond_error) => "an ID over 60 s in the future was decided",
         _ => return,
     };
     report.breach(Promise::HonestRefusals, what, [attempt]);

@@ -61,6 +61,8 @@ pub struct Terms {
     pub ledger_time_error: Duration,
     /// How much further behind it may be for a moment, which delays expiries and midnights.
     pub ledger_time_lag: Duration,
+    /// How far ahead the wall clocks in the log may be, by which IDs are admitted too.
+    pub wall_lead: Duration,
     /// How far the clocks of the machines that wrote the histories may be from each other.
     pub clock_error: Duration,
     /// Whether the history may begin before an upgrade from release 0.2 or 0.3 was finalized.
@@ -79,6 +81,7 @@ impl Terms {
             retry_window: Duration::from_secs(120),
             ledger_time_error: Duration::from_secs(5),
             ledger_time_lag: Duration::ZERO,
+            wall_lead: Duration::ZERO,
             clock_error: Duration::ZERO,
             spans_an_upgrade: false,
             finalized_by_slot: None,

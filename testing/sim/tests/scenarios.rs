@@ -39,6 +39,15 @@ fn check(path: &Path) -> Result<(), Failed> {
         Some(seed) => (seed..seed + 1, Trace::Events),
         None => (0..number_in("SCENARIO_SEEDS").unwrap_or(SEEDS), Trace::Off),
     };
+    if let Some(other) = script.in_other_version() {
+        for seed in seeds.clone() {
+            if let Some((command, failure)) = other.run(seed, trace).failure {
+                return Err(
+                    format!("in the other version, seed {seed} fails at `{command}`: {failure}").into()
+                );
+            }
+        }
+    }
     if let Some(check) = script.expected_failure() {
         return demand_failure(&script, check, seeds, trace);
     }

@@ -53,8 +53,8 @@ impl Node {
         (last > Slot(0)).then(|| configuration.schedule().time_of(last))
     }
 
-    /// A calendar begins at the time of the first slot that has clocks, so that slot is still a date.
-    fn has_dated_slots(&self) -> bool {
+    /// Whether its slots tell the date. A calendar begins at the time of the first slot that has clocks, so that slot still does.
+    pub fn has_dated_slots(&self) -> bool {
         let ledger = self.shard_state.replica().map(|it| &it.ledger);
         self.configuration.as_ref().is_none_or(|it| it.version < Version::RELEASE_0_5)
             || ledger.is_some_and(|it| it.calendar().is_none() && it.applied().slot > Slot(0))
@@ -63,6 +63,11 @@ impl Node {
     /// About ledger time, if it is a replica that closes slots.
     pub fn ledger_time(&self) -> Option<UnixTime> {
         self.last_closed_slot().map(|_| self.timekeeper.ledger_time(self.hearing(self.cx.now)))
+    }
+
+    /// The wall time that a frame would carry, if it hears two machines.
+    pub fn wall_time(&self) -> Option<UnixTime> {
+        self.timekeeper.stamp(self.cx.now).map(|it| it.wall)
     }
 
     /// What its router's questions tell the pacers.

@@ -1,17 +1,18 @@
 //! Rule 5, checked from outside.
 //!
-//! The rule itself has no exceptions: whatever a process closes or confirms is at most 5 s ahead of the
-//! latest readings that it was given of two machines' wall clocks.
+//! Whatever wall time a process puts into a frame is at most 5 s ahead of the latest readings that it was given of two machines'
+//! wall clocks. So is each slot that it closes or confirms, while slots tell the date.
 //!
-//! Steering is held to much less than that, for as long as every monotonic clock is sound. Ledger time runs at the
-//! pace of true time, so what matters there is its *lead* over true time. It may take a lead that one process has heard
-//! from two machines at once. Any greater lead came from one clock's word.
+//! Ledger time is held to two bounds on its *lead* over true time. While every monotonic clock is sound, it may take only a lead
+//! that one process has heard from two machines at once. And whatever any clock does, it leads by at most 5 s plus twice the time
+//! for which two machines' wall clocks have been ahead. Only a shard's first entry, an operator and dated slots may go beyond that.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use ledger::Calendar;
 use types::fault_injection::ClockFaults;
-use types::{Configuration, Incarnation, NodeId, UnixTime};
+use types::{Configuration, Incarnation, NodeId, ShardId, UnixTime};
 
 use crate::clock::lead;
 use crate::failure::{Step, demand};
@@ -20,6 +21,10 @@ use crate::failure::{Step, demand};
 const MAX_LEAD: Duration = Duration::from_secs(5);
 /// For delays in passing readings on, and for the crystals' drift.
 const SLACK_NANOS: i64 = 250_000_000;
+/// An operator's word is forgotten after a second of running.
+const ACCEPTANCE_LASTS: Duration = Duration::from_secs(2);
+/// No fault makes a monotonic clock run faster than this.
+const FASTEST_CLOCK: f64 = 1.1;
 /// A sequencer that was paused puts new requests into as many of the slots that it missed.
 const SLOTS_FILLED_LATE: u32 = 8;
 
@@ -52,7 +57,7 @@ impl HeardClocks {
         values.filter(|&(_, machine)| machine != foremost).map(|(value, _)| value).max()
     }
 
-    /// Checks a slot of this `time` that the process has closed or confirmed.
+    /// Checks the `time` of a slot that the process has closed or confirmed.
     pub fn demand_allowed(&self, what: impl Fn() -> String, time: UnixTime) -> Step {
         let heard = self.by_two_machines(|heard| heard.time);
         let is_allowed = heard.is_some_and(|heard| time <= heard + MAX_LEAD);
@@ -61,19 +66,38 @@ impl HeardClocks {
     }
 }
 
+/// What has been seen of one shard's calendar.
+#[derive(Debug, Default)]
+struct ShardTime {
+    /// The true time at which each slot was last closed, by when it begins. Those before `newest` are dropped.
+    closed_at: BTreeMap<UnixTime, Duration>,
+    newest: Option<Calendar>,
+}
+
 #[derive(Debug, Default)]
 pub struct LedgerTime {
+    shards: BTreeMap<ShardId, ShardTime>,
+    /// For how long two machines' wall clocks have been ahead, as of the last look, and when that was if they were then.
+    ahead_for: (Duration, Option<Duration>),
+    /// The greatest lead that needed no wait.
+    granted: i64,
+    /// Until when an operator's word may reach the log.
+    accepted_until: Duration,
+    /// The greatest lead of a slot that told the date.
+    dated_lead: i64,
+    /// The greatest lead and lag of the wall time in any entry.
+    wall_error: (i64, i64),
     /// The greatest lead that two machines have vouched for.
     vouched: i64,
     /// The greatest error that the clock layer has added to a slot clock.
     injected: i64,
 
     has_bad_monotonic_clock: bool,
-    /// The lead of the latest slot, without the clock layer's error.
+    /// The lead of the latest ledger time, without the clock layer's error.
     lead: i64,
     greatest_lead: i64,
     greatest_lag: i64,
-    /// The greatest distance of a slot from true time, either way.
+    /// The greatest distance of ledger time from true time, either way.
     error: u64,
 }
 
@@ -86,9 +110,60 @@ impl LedgerTime {
         self.vouched = self.vouched.max(heard.by_two_machines(|heard| heard.lead).unwrap_or(0));
     }
 
-    /// Takes the time of a slot that has just been closed, by a clock to which the layer added `injected`.
+    /// Takes every machine's wall clock.
+    pub fn note_walls(&mut self, now: Duration, walls: impl Iterator<Item = (u32, UnixTime)>) {
+        let ahead: BTreeSet<_> =
+            walls.filter(|&(_, wall)| lead(wall, now) > SLACK_NANOS).map(|(machine, _)| machine).collect();
+        self.ahead_for = (self.time_ahead(now), (ahead.len() > 1).then_some(now));
+    }
+
+    fn time_ahead(&self, now: Duration) -> Duration {
+        self.ahead_for.0 + self.ahead_for.1.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// The operator has run `recover accept-time`.
+    pub fn note_acceptance(&mut self, now: Duration) {
+        self.accepted_until = now + ACCEPTANCE_LASTS;
+    }
+
+    /// A replica has just closed the slots up to that which begins at `slot_time`.
+    pub fn note_closed(&mut self, now: Duration, shard: ShardId, slot_time: UnixTime) {
+        self.shards.entry(shard).or_default().closed_at.insert(slot_time, now);
+    }
+
+    /// Takes a replica's `calendar`, which counts if its entry is the newest of the shard.
+    pub fn note_calendar(&mut self, now: Duration, who: NodeId, shard: ShardId, calendar: Calendar) -> Step {
+        let ShardTime { closed_at, newest } = self.shards.entry(shard).or_default();
+        let closed = closed_at.range(calendar.slot_time..).next().map(|(_, &at)| at);
+        let Some(closed) = closed.filter(|_| newest.is_none_or(|it| it.slot_time < calendar.slot_time))
+        else {
+            return Ok(());
+        };
+        *closed_at = closed_at.split_off(&calendar.slot_time);
+        let (lead, wall_lead) = (lead(calendar.time, closed), lead(calendar.wall, closed));
+        if newest.replace(calendar).is_none() || closed < self.accepted_until {
+            self.granted = self.granted.max(lead);
+        }
+        self.wall_error = (self.wall_error.0.max(wall_lead), self.wall_error.1.max(-wall_lead));
+        // A monotonic clock that runs fast counts the wait as fast.
+        let waited =
+            self.time_ahead(now).mul_f64(if self.has_bad_monotonic_clock { FASTEST_CLOCK } else { 1.0 });
+        let most = self.granted.max(self.dated_lead) + (MAX_LEAD + 2 * waited).as_nanos() as i64;
+        demand!(
+            lead <= most,
+            LedgerTime,
+            "{who:?} is {lead} ns ahead, but clocks were so for only {waited:?}"
+        );
+        self.note_lead(who, lead, 0)
+    }
+
+    /// Takes the time of a dated slot that has just been closed, by a clock to which the layer added `injected`.
     pub fn note_slot(&mut self, now: Duration, who: NodeId, time: UnixTime, injected: i64) -> Step {
-        let lead = lead(time, now);
+        self.dated_lead = self.dated_lead.max(lead(time, now));
+        self.note_lead(who, lead(time, now), injected)
+    }
+
+    fn note_lead(&mut self, who: NodeId, lead: i64, injected: i64) -> Step {
         (self.lead, self.error) = (lead - injected, self.error.max(lead.unsigned_abs()));
         self.injected = self.injected.max(injected);
         let most = self.vouched + self.injected + SLACK_NANOS;
@@ -113,27 +188,42 @@ impl LedgerTime {
         Ok(())
     }
 
-    /// How far the latest slot was ahead.
+    /// How far the wall time of any entry has been ahead.
+    pub fn greatest_wall_lead(&self) -> Duration {
+        Duration::from_nanos(self.wall_error.0 as u64)
+    }
+
+    /// The same either way.
+    pub fn greatest_wall_error(&self) -> Duration {
+        Duration::from_nanos(self.wall_error.0.max(self.wall_error.1) as u64)
+    }
+
+    /// How far the latest ledger time was from the true time, either way.
+    pub fn latest_error(&self) -> Duration {
+        Duration::from_nanos(self.lead.unsigned_abs())
+    }
+
+    /// How far it was ahead.
     pub fn lead(&self) -> Duration {
         Duration::from_nanos(self.lead.max(0) as u64)
     }
 
-    /// How far any slot has been ahead.
+    /// How far ledger time has been ahead.
     pub fn greatest_lead(&self) -> Duration {
         Duration::from_nanos(self.greatest_lead.max(0) as u64)
     }
 
-    /// How far any slot has been behind.
+    /// How far ledger time has been behind.
     pub fn greatest_lag(&self) -> Duration {
         Duration::from_nanos(self.greatest_lag as u64)
     }
 
-    /// The greatest lead of any slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.
+    /// The greatest lead of any dated slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.
     pub fn lead_beyond_limit(&self) -> i64 {
-        if self.greatest_lead > MAX_LEAD.as_nanos() as i64 + SLACK_NANOS { self.greatest_lead } else { 0 }
+        if self.dated_lead > MAX_LEAD.as_nanos() as i64 + SLACK_NANOS { self.dated_lead } else { 0 }
     }
 
-    /// How far any slot's time may have been from the true time. The last slot closed is up to two behind the clock.
+    /// How far ledger time may have been from the true time. The last slot closed is up to two behind the clock.
     pub fn error(&self) -> Duration {
         Duration::from_nanos(self.error) + Duration::from_millis(20)
     }

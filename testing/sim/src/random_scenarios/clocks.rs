@@ -11,6 +11,7 @@ use crate::fault::Fault;
 use crate::world::World;
 
 const EIGHT_DAYS_MILLIS: u64 = 8 * 86_400_000;
+const MOST_ERROR: Duration = Duration::from_millis(250);
 const HOUR_NANOS: i64 = 3_600_000_000_000;
 
 /// Whom the node with the bad clock has around it.
@@ -41,9 +42,8 @@ pub fn bad_clock(world: &mut World) -> Step {
 
     let clock = world.rng.pick(&[
         ClockFaults { monotonic_jump_millis: EIGHT_DAYS_MILLIS, ..none },
-        // Beyond the limit, but too short to be refused as a leap.
         ClockFaults { monotonic_jump_millis: 8_000, ..none },
-        // Within the limit, so the node may close slots by it before it is corrected.
+        // So short that the ledger would count it as time.
         ClockFaults { monotonic_jump_millis: 4_000, ..none },
         // The most that chrony slews by default.
         ClockFaults { monotonic_drift_ppm: 83_333, ..none },
@@ -51,23 +51,19 @@ pub fn bad_clock(world: &mut World) -> Step {
     ]);
     let wall_follows = world.rng.one_in(2);
     world.change_layers(victim, |faults| faults.clock = ClockFaults { wall_follows, ..clock });
-    // A lone survivor may have logged slots by the jumped clock, and must then wait for the arbiter's to get there.
-    let is_waiting = company == Company::Alone && clock.monotonic_jump_millis == 4_000;
-    world.run_for(Duration::from_secs(if is_waiting { 8 } else { 2 }))?;
+    world.run_for(Duration::from_secs(2))?;
     for _ in 0..10 {
         let began = world.now();
         demand_every_shard_decides(world)?;
         let (waited, lead) = (world.now() - began, world.checker.time.lead());
         demand!(waited < Duration::from_secs(1), Progress, "a request waited {waited:?} for the bad clock");
-        // A lone survivor has only a voter's clock, and is pulled back to it gently.
-        let most = Duration::from_millis(if company == Company::Alone { 750 } else { 250 });
-        demand!(lead < most, LedgerTime, "ledger time is {lead:?} ahead");
+        demand!(lead < MOST_ERROR, LedgerTime, "ledger time is {lead:?} ahead");
         world.run_for(Duration::from_secs(1))?;
     }
     Ok(())
 }
 
-/// A lone survivor serves only while it hears a second clock that has come far enough, and resumes by itself.
+/// A lone survivor serves only while it hears a second clock. One that is set back stops nothing, and moves no time.
 pub fn second_clock(world: &mut World) -> Step {
     warm_up(world)?;
     let survivor = world.any_node();
@@ -80,9 +76,11 @@ pub fn second_clock(world: &mut World) -> Step {
         None => world.strike_for_good(Fault::ArbiterDown, NodeId(0))?,
     }
     world.run_for(Duration::from_secs(7))?;
-    // Two voters are two clocks, whatever the survivor's own says.
-    if set_back == Some(NodeSet::only(survivor)) && world.parameters.voters.len() > 1 {
-        return demand_every_shard_decides(world);
+    if set_back.is_some() {
+        demand_every_shard_decides(world)?;
+        let error = world.checker.time.latest_error();
+        demand!(error < MOST_ERROR, LedgerTime, "ledger time is {error:?} off");
+        return Ok(());
     }
     demand!(world.serving().is_empty(), LedgerTime, "a node says that it serves, on one clock's word");
     Ok(())

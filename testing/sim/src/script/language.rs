@@ -15,6 +15,8 @@ pub enum Line {
     Cluster(Setup),
     /// The script must fail with this `types::planted::Bug` in place.
     Revert { bug: String },
+    /// The script must also pass with the opposite of the cluster's `--unfinalized`. Its transcript and its reverts count only as written.
+    EitherVersion,
     /// The script shows a bug that is still open, and must fail this `Check` with some seed.
     ExpectFailure { check: String },
     #[command(flatten)]
@@ -296,6 +298,10 @@ pub enum VoterEvent {
 /// Something that can be seen from outside a node.
 #[derive(Clone, Debug, Subcommand)]
 pub enum Condition {
+    /// The newest entry's ledger time is within 250 ms of the true time.
+    OnTime,
+    /// It is not.
+    OffTime,
     /// The arbiter's configuration names just these processes, as replicas or as witnesses. They may not know it yet.
     Members { nodes: Vec<String> },
     /// The same, and the replicas among them serve.
@@ -380,10 +386,12 @@ pub enum Forbidden {
     Unreachable,
     /// The slot clocks of two shards are further apart than the skew bound.
     Skew,
-    /// A slot has been closed that was further than this ahead of the true time.
+    /// Ledger time has been further than this ahead of the true time.
     Lead { over: Duration },
-    /// The same for one that was behind it.
+    /// The same for being behind it.
     Lag { over: Duration },
+    /// An entry's wall time has been further than this from the true time.
+    Misdating { over: Duration },
     /// A request is decided.
     Decisions,
     /// A gateway is told that a request was refused for want of service or is unknown, or waits longer than this for its answer.

@@ -21,6 +21,7 @@ use crate::{Failure, Trace};
 const TRANSCRIPT_MARK: &str = "  > ";
 
 /// One scenario's file.
+#[derive(Clone)]
 pub struct Script {
     /// Without the transcript. Everything below refers to them by index.
     lines: Vec<String>,
@@ -28,6 +29,7 @@ pub struct Script {
     steps: Vec<(usize, Command)>,
     reverts: Vec<(usize, String)>,
     expected_failure: Option<String>,
+    holds_in_either_version: bool,
 }
 
 /// How one run of a script went.
@@ -44,7 +46,7 @@ impl Script {
         let lines: Vec<_> =
             text.lines().filter(|line| !line.starts_with(TRANSCRIPT_MARK)).map(str::to_owned).collect();
         let (mut setup, mut steps, mut reverts) = (None, Vec::new(), Vec::new());
-        let mut expected_failure = None;
+        let (mut expected_failure, mut holds_in_either_version) = (None, false);
         for (index, line) in lines.iter().enumerate() {
             if line.is_empty() || line.starts_with('#') {
                 continue;
@@ -53,16 +55,24 @@ impl Script {
                 Line::Cluster(cluster) => setup = Some(cluster),
                 Line::Revert { bug } => reverts.push((index, bug)),
                 Line::ExpectFailure { check } => expected_failure = Some(check),
+                Line::EitherVersion => holds_in_either_version = true,
                 Line::Step(command) => steps.push((index, command)),
             }
         }
         let setup = setup.ok_or("a script begins with a `cluster` line")?;
-        Ok(Self { lines, setup, steps, reverts, expected_failure })
+        Ok(Self { lines, setup, steps, reverts, expected_failure, holds_in_either_version })
     }
 
     /// The name of the check that the script fails, if it shows a bug that is still open.
     pub fn expected_failure(&self) -> Option<&str> {
         self.expected_failure.as_deref()
+    }
+
+    /// The same script on the other side of finalizing, if it must pass there too.
+    pub fn in_other_version(&self) -> Option<Self> {
+        let mut other = self.holds_in_either_version.then(|| self.clone())?;
+        other.setup.unfinalized ^= true;
+        Some(other)
     }
 
     /// The names of the planted bugs that the script must catch.

@@ -108,7 +108,7 @@ impl<'a> Player<'a> {
                 demand!(self.world.accept_loss(ShardId(0)), Progress, "the operator may not accept the loss")
             }
             Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
-            Command::AcceptTime => self.world.shards().iter().for_each(|it| self.world.confirm_time(it)),
+            Command::AcceptTime => self.world.confirm_time(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,
@@ -446,6 +446,8 @@ impl<'a> Player<'a> {
             Condition::Recovered { node } => {
                 status(node).is_some_and(|it| it.state == State::Serving && !it.is_completing_feed)
             }
+            Condition::OnTime => world.checker.time.latest_error() < Duration::from_millis(250),
+            Condition::OffTime => !self.holds(&Condition::OnTime),
             Condition::Answers => world.unfinished_errands() == 0,
             Condition::Stuck { node } => status(node).is_some_and(|status| status.stuck.is_some()),
             Condition::Alarm { node, event } => {
@@ -566,6 +568,10 @@ impl<'a> Player<'a> {
             Forbidden::Lag { over } => {
                 let lag = world.checker.time.greatest_lag();
                 demand!(lag <= **over, Forbidden, "ledger time was {lag:?} behind");
+            }
+            Forbidden::Misdating { over } => {
+                let error = world.checker.time.greatest_wall_error();
+                demand!(error <= **over, Forbidden, "an entry's wall time was {error:?} off");
             }
             Forbidden::Decisions => {
                 let bad = world.checker.at_nodes.attempts()[ban.attempts..].iter().find(|it| it.is_decided());

@@ -116,7 +116,7 @@ pub struct Setup {
     in_flight_limit: usize,
     /// The upgrade from the previous release has yet to be finalized.
     #[arg(long)]
-    unfinalized: bool,
+    pub unfinalized: bool,
 }
 
 const USUAL_ID_MEMORY: ByteSize = ByteSize::mib(16);

@@ -277,7 +277,7 @@ impl World {
         }
     }
 
-    /// If two wrong clocks have carried ledger time ahead, Rule 5 stops the cluster until the clocks have got there. So
+    /// If two wrong clocks have carried dated slots ahead, Rule 5 stops the cluster until the clocks have got there. So
     /// they are all set to it, as an operator who cannot wait would do.
     fn set_wall_clocks_right(&mut self) {
         let step = self.checker.time.lead_beyond_limit();

@@ -2,7 +2,7 @@
 
 use protocol::change::{Change, Harm, Outlook, Voters, weigh};
 use protocol::{Node, Stuck};
-use types::{MemberId, NodeSet, ShardId};
+use types::{MemberId, NodeSet};
 
 use super::World;
 
@@ -18,21 +18,26 @@ impl World {
             return;
         }
         self.give_up_lost_folders();
-        // Whoever has set all clocks ahead, to a ledger time that had leapt, also confirms that to the shards which had not.
-        // A shard that first started with old clocks needs the same, and no other shard gets it.
+        // While slots tell the date, whoever has set all clocks ahead to a ledger time that had leapt also confirms that to the shards
+        // which had not. So the runbook says, and for a shard that first started with old clocks too. A calendar gets no such help.
         let has_leapt = self.checker.time.lead_beyond_limit() > 0;
         for shard in self.shards().iter() {
             if has_leapt || self.checker.began_with_old_clocks(shard) {
-                self.confirm_time(shard);
+                self.tell_members(|it| it.member().shard == shard && it.has_dated_slots());
             }
         }
     }
 
-    /// The operator runs `recover accept-time` for one shard (Rule 5).
-    pub fn confirm_time(&mut self, shard: ShardId) {
+    /// The operator runs `recover accept-time` (Rule 5).
+    pub fn confirm_time(&mut self) {
+        self.checker.time.note_acceptance(self.now);
+        self.tell_members(|_| true);
+    }
+
+    fn tell_members(&mut self, is_told: impl Fn(&Node) -> bool) {
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
             for member in
-                process.core.members().map(Node::member).filter(|it| it.shard == shard).collect::<Vec<_>>()
+                process.core.members().filter(|it| is_told(it)).map(Node::member).collect::<Vec<_>>()
             {
                 process.core.member_mut(member).into_iter().for_each(Node::accept_time);
             }

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use register::{
     Chain, ChainState, DiskId, Life, Peer, Record, Reply, Request, Seat, Steward, Voter, VoterId,
 };
-use types::{Configuration, Incarnation, Moment, UnixTime, VoterClock};
+use types::{Configuration, Incarnation, MachineTime, Moment, Steadiness, UnixTime, VoterClock};
 
 use super::arbiter::Asker;
 use super::{World, WorldEvent};
@@ -57,6 +57,7 @@ pub struct VoterHost {
 struct VoterProcess {
     voter: Voter,
     clock: VoterClock,
+    steadiness: Steadiness,
     steward: Steward,
     /// The changes that have yet to be synced, oldest first, each with the number of its write.
     unsynced: VecDeque<(u64, ChainState)>,
@@ -175,13 +176,14 @@ impl World {
             return;
         }
         self.say(Trace::Events, format_args!("{id}: STARTS"));
-        let (_, monotonic, wall) = self.voters_clocks(id);
+        let ((_, monotonic, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
         let (parameters, host) = (&self.parameters, &mut self.arbiter.voters[usize::from(id.0)]);
         let life = Life { incarnation: Incarnation(self.rng.random()), disk: host.disk.id };
         let seat = Seat { peer: Peer { id, address: String::new() }, life };
         host.process = Some(VoterProcess {
             voter: Voter::new(seat.clone(), host.disk.chains.values().cloned()),
             clock: VoterClock::start(life.incarnation, monotonic, wall),
+            steadiness: Steadiness::new(clock.monotonic(self.now), clock.slept(self.now), wall),
             steward: Steward::new(
                 seat,
                 parameters.directory(),
@@ -255,7 +257,7 @@ impl World {
 
     pub(super) fn run_voter(&mut self, id: VoterId, life: Incarnation, event: VoterEvent) -> Step {
         let (now, shards) = (self.now, self.parameters.most_shards());
-        let (machine, monotonic, wall) = self.voters_clocks(id);
+        let ((machine, monotonic, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
         let host = &mut self.arbiter.voters[usize::from(id.0)];
         let is_its_life = |it: &&mut VoterProcess| it.voter.seat().life.incarnation == life;
         let Some(process) = host.process.as_mut().filter(is_its_life) else { return Ok(()) };
@@ -263,9 +265,13 @@ impl World {
             held.push(event);
             return Ok(());
         }
+        process.steadiness.observe(clock.monotonic(now), clock.slept(now), wall);
         match event {
             VoterEvent::Request(asker, request) => {
-                let reply = process.voter.handle(&request, process.clock.tell(machine, monotonic, wall));
+                let told = process.clock.tell(machine, monotonic, wall);
+                let reply = process
+                    .voter
+                    .handle(&request, MachineTime { steady_for: process.steadiness.steady_for(), ..told });
                 for state in process.voter.take_changes() {
                     process.writes += 1;
                     process.unsynced.push_back((process.writes, state));
@@ -295,6 +301,7 @@ impl World {
         }
         let requests: Vec<_> = std::iter::from_fn(|| process.steward.poll_request()).collect();
         let due = process.steward.deadline().map_or(Duration::MAX, |it| host.clock.when(it).max(now));
+        let due = due.min(now + Steadiness::LOOK_EVERY);
         if due < process.tick_at {
             process.tick_at = due;
             self.send_to_voter(id, due - now, VoterEvent::Tick);
@@ -309,11 +316,17 @@ impl World {
         walls[walls.len() / 2]
     }
 
-    /// The voter's machine, the time since that booted, and its wall clock.
-    fn voters_clocks(&self, id: VoterId) -> (u32, Moment, UnixTime) {
-        let own = (u32::MAX - u32::from(id.0), &self.arbiter.voters[usize::from(id.0)].clock);
-        let of_host = |host| (self.parameters.spares.machine_of(host).0.into(), &self.hosts[host].clock);
-        let (machine, clock) = self.parameters.voters[usize::from(id.0)].map_or(own, of_host);
+    /// The clocks of the voter's machine.
+    fn voters_clock(&self, id: VoterId) -> &Clock {
+        let beside = self.parameters.voters[usize::from(id.0)];
+        beside.map_or(&self.arbiter.voters[usize::from(id.0)].clock, |host| &self.hosts[host].clock)
+    }
+
+    /// That machine, the time since it booted, and its wall clock.
+    pub(super) fn voters_clocks(&self, id: VoterId) -> (u32, Moment, UnixTime) {
+        let (beside, clock) = (self.parameters.voters[usize::from(id.0)], self.voters_clock(id));
+        let machine = beside
+            .map_or(u32::MAX - u32::from(id.0), |host| self.parameters.spares.machine_of(host).0.into());
         (machine, clock.monotonic(self.now) + clock.slept(self.now), clock.wall(self.now))
     }
 

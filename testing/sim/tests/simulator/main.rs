@@ -99,7 +99,7 @@ fn a_monotonic_clock_that_jumps_or_drifts_neither_moves_ledger_time_nor_stops_th
 }
 
 #[test]
-fn a_lone_survivor_serves_only_while_a_second_clock_agrees() {
+fn a_lone_survivor_serves_only_while_it_hears_a_second_clock() {
     demand_scenario_passes(Profile::SecondClock, 0..12);
 }
 

@@ -1,12 +1,12 @@
 //! Rule 5: two replicas and three voters, whose wall clocks all step together, and which restart or are suspended at any moment.
 //!
-//! The decisions are the shipped [`SteadyTime`], [`Denial`] and [`VoterClock`]. [`State::watch`] joins them as `Node::watch_for_leaps`
+//! The decisions are the shipped [`SteadyTime`], [`Denial`] and [`VoterClock`]. [`State::watch`] joins them as `LeapGuard::watch`
 //! does. Either replica may commit alone, and may not hear the other, which is the worst case for the rule.
 
 use std::fmt;
 use std::time::Duration;
 
-use protocol::clock::{ClocksHeard, Denial, SteadyTime};
+use protocol::clock::dated::{ClocksHeard, Denial, SteadyTime};
 use stateright::{Model, Property};
 use types::planted::Bug;
 use types::time_count::{LEAP_WAIT, MAX_LEAP};
