@@ -63,7 +63,7 @@ impl SlotClock {
         let Some(furthest) = pacers.all.iter().chain(pacers.others).map(|it| it.nearest(own)).max() else {
             return;
         };
-        if furthest - own > FAR || Bug::FollowFastestClock.is_planted() {
+        if furthest - own > FAR {
             return self.reach(now, furthest);
         }
         if own - furthest > FAR && !pacers.is_followed && !Bug::JoinerClockNeverStepsBack.is_planted() {
@@ -71,8 +71,7 @@ impl SlotClock {
         }
         // Those that are far behind are about to come here.
         let near = pacers.all.iter().map(|it| it.nearest(own)).filter(|&time| own - time <= FAR);
-        let Some(middle) = middle(near) else { return };
-        let median = if Bug::StepBackInATie.is_planted() { middle.earliest } else { middle.latest };
+        let Some(Estimate { latest: median, .. }) = middle(near) else { return };
         let to_pacers = if pacers.is_follower { follow(pacers.all, median, period) } else { 0 };
         self.set(now, shifted(median, to_pacers));
     }

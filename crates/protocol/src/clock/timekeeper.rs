@@ -8,7 +8,7 @@
 //! a long pause listens to the others again before it closes a slot or releases an answer, and nobody follows its clock meanwhile.
 //!
 //! A suspended machine wakes with old readings of the other wall clocks, by which new IDs would look like the future's. So a member
-//! whose own wall clock is far ahead of those is in *doubt*, and closes no slot until it has heard another afresh.
+//! whose own wall clock is far ahead of those is in *doubt*, and closes no slot until a fresh reading has borne them out.
 
 use std::time::Duration;
 
@@ -386,10 +386,9 @@ impl Timekeeper {
     /// dismisses nothing.
     fn is_overruled(&self, hearing: Hearing<'_>, since: Moment) -> bool {
         let Hearing { now, cx, peers, arbiter, .. } = hearing;
-        // Any fresh word will do for a calendar, which goes by the majority whether that is right or not.
         let agrees = |wall: Reading| {
             let is_near = !self.is_far_behind(now, wall.estimate(now.monotonic).earliest);
-            self.dated().is_none_or(|it| is_near && it.leaps.has_say(wall.time))
+            is_near && self.dated().is_none_or(|it| it.leaps.has_say(wall.time))
         };
         let voters = arbiter.walls_within(cx, RECENT_FOR);
         let has_told_time = !voters.is_empty() && arbiter.has_told_time_within(now, RECENT_FOR);

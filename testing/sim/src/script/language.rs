@@ -390,6 +390,8 @@ pub enum Forbidden {
     Lead { over: Duration },
     /// The same for being behind it.
     Lag { over: Duration },
+    /// A request is placed before one that was answered before it was sent, whatever the excuse. Retries would look like that too.
+    Disorder,
     /// An entry's wall time has been further than this from the true time.
     Misdating { over: Duration },
     /// A request is decided.

@@ -573,6 +573,15 @@ impl<'a> Player<'a> {
                 let error = world.checker.time.greatest_wall_error();
                 demand!(error <= **over, Forbidden, "an entry's wall time was {error:?} off");
             }
+            Forbidden::Disorder => {
+                let decided =
+                    || world.checker.at_nodes.attempts()[ban.attempts..].iter().filter(|it| it.is_decided());
+                let overtakes = |it: &&Attempt| {
+                    decided().any(|first| first.answered < Some(it.sent) && first.position > it.position)
+                };
+                let bad = decided().find(overtakes);
+                demand!(bad.is_none(), Forbidden, "{bad:?}");
+            }
             Forbidden::Decisions => {
                 let bad = world.checker.at_nodes.attempts()[ban.attempts..].iter().find(|it| it.is_decided());
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
