@@ -233,6 +233,7 @@ impl Run {
                 self.pay(&mut applies, Traffic::Even);
             }
             match polls.time(|| self.ledger.poll_snapshot()) {
+                SnapshotStep::Damaged(damage) => panic!("{damage}"),
                 SnapshotStep::Working => {}
                 // A replica frees each part once it is written, so the next one takes no fresh memory.
                 SnapshotStep::Part(ref part) => parts.push(part.clone()),

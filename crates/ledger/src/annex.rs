@@ -14,9 +14,11 @@ use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, FromZeros, IntoBytes};
 
 use crate::accounts::Account;
+use crate::image::Sum;
 use crate::pool::{Handle, Item, Pool};
 use crate::purchase::Purchase;
 use crate::region::{WITH_FOREIGN_ROWS, fetch_batch};
+use crate::self_check::check_of;
 use crate::tally::Tally;
 use crate::trail::Balances;
 use crate::undo::{Map, UndoStep, Value};
@@ -142,6 +144,21 @@ struct Annex {
 impl Annex {
     const EMPTY: Self =
         Self { controls: Controls::NONE, held: 0, first_hold: None, open_holds: 0, is_taken: true };
+
+    /// Without its holds.
+    #[inline]
+    fn check(&self, account: &Account) -> Sum {
+        let Controls { payment_cap, daily_cap, today, spent_today, day_ends_millis, day_starts, frozen } =
+            self.controls;
+        let flags = u64::from(self.open_holds) << 1 | u64::from(account.has_controls());
+        check_of([
+            [account.number().0, spent_today],
+            [payment_cap, daily_cap],
+            [today.0, day_ends_millis],
+            [day_starts.into(), frozen.into()],
+            [self.held, flags],
+        ])
+    }
 }
 
 impl Item for Annex {
@@ -158,6 +175,25 @@ struct ListedHold {
     next: Option<Handle>,
     /// That of its account.
     bucket: u16,
+}
+
+impl ListedHold {
+    fn check(&self, account: &Account) -> Sum {
+        let Hold { remaining, captured, expires_millis, day, counted, is_refund, history, author } =
+            self.hold;
+        let flags = u64::from(author.0) << 16 | (history as u64) << 8 | u64::from(is_refund);
+        check_of([
+            [account.number().0, remaining],
+            [self.id as u64, (self.id >> 64) as u64],
+            [captured, expires_millis],
+            [day.0, counted],
+            [flags, 0],
+        ])
+    }
+}
+
+fn check_of_copy(RequestId(id): RequestId, bytes: &[u8]) -> Sum {
+    check_of([[id as u64, xxh3_64(bytes)]])
 }
 
 impl Item for ListedHold {
@@ -191,6 +227,8 @@ pub struct Annexes {
     authors: Map<Author, u64>,
     buckets_of_authors: Value<Buckets>,
     most_holds: u64,
+    /// The [running sum](crate::self_check) of the annexes, their holds and their copies.
+    checks: Value<Sum>,
 }
 
 impl Annexes {
@@ -217,6 +255,7 @@ impl Annexes {
             authors: Map::new(),
             buckets_of_authors: Value::new(Buckets::ALL),
             most_holds: 0,
+            checks: Value::default(),
         })
     }
 
@@ -240,6 +279,7 @@ impl Annexes {
             loaded_expiries: _,
             soonest_expiry_millis,
             most_holds: _,
+            checks,
         } = self;
         if undo_step == UndoStep::Undo {
             *soonest_expiry_millis = 0;
@@ -253,6 +293,27 @@ impl Annexes {
         authors.undo_step(undo_step);
         buckets_of_authors.undo_step(undo_step);
         own_holds.undo_step(undo_step);
+        checks.undo_step(undo_step);
+    }
+
+    pub fn checks(&self) -> Sum {
+        *self.checks
+    }
+
+    /// The account's share of that, as it is in memory now.
+    #[inline]
+    pub fn check_of(&self, account: &Account) -> Sum {
+        let of_hold = |(_, listed): (Handle, &ListedHold)| {
+            let id = RequestId(listed.id);
+            let copy = self.copies.get(&(account.number(), id));
+            listed.check(account) + copy.map_or(Sum::default(), |bytes| check_of_copy(id, bytes))
+        };
+        self.check_of_annex(account) + self.list(account).map(of_hold).sum::<Sum>()
+    }
+
+    #[inline(always)]
+    fn check_of_annex(&self, account: &Account) -> Sum {
+        account.annex.map_or(Sum::default(), |handle| self.annexes[handle].check(account))
     }
 
     pub fn is_empty(&self) -> bool {
@@ -359,11 +420,14 @@ impl Annexes {
     /// The caller has checked that there is space.
     #[inline]
     pub fn set_controls(&mut self, account: &mut Account, controls: Controls) {
+        let before = self.check_of_annex(account);
         if !account.has_controls() {
             account.note_controls();
             self.controlled.add(self.bucket_of(account), 1);
         }
         self.edit(account).controls = controls;
+        let change = self.check_of_annex(account) - before;
+        *self.checks += change;
     }
 
     fn list(&self, account: &Account) -> impl Iterator<Item = (Handle, &ListedHold)> {
@@ -400,6 +464,8 @@ impl Annexes {
         let previous = self.list(account).take_while(|(_, listed)| listed.id < id).last().map(|it| it.0);
         let link = previous.map_or(annex.first_hold, |previous| self.holds[previous].next);
         let before = link.map(|handle| (handle, self.holds[handle])).filter(|(_, listed)| listed.id == id);
+        let mut change =
+            -self.check_of_annex(account) - before.map_or(Sum::default(), |it| it.1.check(account));
         annex.held = annex.held - before.map_or(0, |(_, before)| before.hold.held()) + hold.held();
         let link = match before {
             Some((handle, before)) if hold.remaining == 0 => {
@@ -411,6 +477,7 @@ impl Annexes {
             Some((handle, before)) => {
                 // A hold stays its first author's, whoever changes it.
                 self.holds.edit(handle).hold = Hold { author: before.hold.author, ..hold };
+                change += self.holds[handle].check(account);
                 link
             }
             None => {
@@ -418,6 +485,7 @@ impl Annexes {
                 let listed = ListedHold { id, hold, next: link, bucket: self.bucket_of(account).0 };
                 self.count_hold(&listed, 1);
                 annex.open_holds += 1;
+                change += listed.check(account);
                 Some(self.holds.add(listed))
             }
         };
@@ -429,6 +497,8 @@ impl Annexes {
             }
             None => *self.edit(account) = annex,
         }
+        change += self.check_of_annex(account);
+        *self.checks += change;
         before.is_none()
     }
 
@@ -474,6 +544,7 @@ impl Annexes {
 
     fn insert_copy(&mut self, account: &Account, id: RequestId, bytes: &[u8]) {
         self.copy_bytes.add(self.bucket_of(account), COPY_BYTES as i32 + bytes.len() as i32);
+        *self.checks += check_of_copy(id, bytes);
         self.copies.insert((account.number(), id), bytes.into());
     }
 
@@ -481,6 +552,7 @@ impl Annexes {
     pub fn drop_copy(&mut self, account: &mut Account, id: RequestId) -> u64 {
         let Some(bytes) = self.copies.get(&(account.number(), id)) else { return 0 };
         let freed = COPY_BYTES + bytes.len() as u64;
+        *self.checks -= check_of_copy(id, bytes);
         self.copy_bytes.add(self.bucket_of(account), -(freed as i32));
         self.copies.remove((account.number(), id));
         freed
@@ -599,6 +671,8 @@ impl Annexes {
             let ListedHold { id, hold, .. } = self.holds[first];
             self.set_hold(account, RequestId(id), Hold { remaining: 0, ..hold });
         }
+        let check = self.check_of_annex(account);
+        *self.checks -= check;
         account.annex.take().into_iter().for_each(|annex| self.annexes.remove(annex));
     }
 

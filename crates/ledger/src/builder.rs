@@ -245,7 +245,7 @@ impl Builder {
 
     /// The ledger. It has no snapshot yet.
     pub fn finish(mut self) -> Ledger {
-        self.ledger.state.accounts.annexes_mut().finish_loading();
+        self.ledger.state.accounts.finish_loading();
         self.ledger
     }
 }

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use types::{Budgets, Digest, Epoch, Lineage, Point, Scope};
 
+use crate::Damage;
+
 /// One step of a snapshot.
 #[derive(Debug)]
 pub enum SnapshotStep {
@@ -12,6 +14,8 @@ pub enum SnapshotStep {
     Part(Part),
     /// The snapshot is complete.
     Done(Image),
+    /// The snapshot is over, and its parts must not be used. Nor may the ledger: load the last checkpoint instead.
+    Damaged(Damage),
 }
 
 /// One file's worth of a snapshot.

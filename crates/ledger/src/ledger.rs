@@ -18,7 +18,7 @@ use crate::region::BATCH;
 use crate::rules::State;
 use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
-use crate::{Image, Memory, OutOfMemory, PartKey, SnapshotStep};
+use crate::{Damage, Image, Memory, OutOfMemory, PartKey, SnapshotStep};
 
 /// A snapshot takes about 9 bytes for an account. With this much in commands between two snapshots, that comes to 3 bytes for
 /// each, and a restart replays under three for an account. An annex is charged about four times what it writes.
@@ -448,6 +448,8 @@ impl Ledger {
     }
 
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
+        self.state.accounts.finish_edit();
+        self.state.idempotency_table.pages.cover_appended();
         let (last, lineage) = (self.newest(), self.state.lineage);
         let verdict = self.decisions.judge(last.verdict, entry.recorded());
         self.decisions.note(last.point.slot, entry, &results);
@@ -566,16 +568,21 @@ impl Ledger {
         {
             return SnapshotStep::Working;
         }
+        self.finish_snapshot().map_or_else(SnapshotStep::Damaged, SnapshotStep::Done)
+    }
+
+    fn finish_snapshot(&mut self) -> Result<Image, Damage> {
+        let State { accounts, profiles, resolutions, idempotency_table, .. } = &mut self.state;
         let mut image = self.snapshot.take().expect("a snapshot is begun before it is polled");
         let mut sums = Sums {
-            accounts: accounts.finish_snapshot(&mut image.parts),
-            profiles: profiles.finish_snapshot(&mut image.parts),
-            pages: pages.finish_snapshot(&mut image.parts),
+            accounts: accounts.finish_snapshot(&mut image.parts)?,
+            profiles: profiles.finish_snapshot(&mut image.parts)?,
+            pages: idempotency_table.pages.finish_snapshot(&mut image.parts)?,
         };
-        sums.accounts += resolutions.finish_snapshot(&mut image.parts);
+        sums.accounts += resolutions.finish_snapshot(&mut image.parts)?;
         image.digest = image.totals.digest(sums);
         image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref());
-        SnapshotStep::Done(image)
+        Ok(image)
     }
 
     /// What the part covers, if it is a page of the idempotency table that is not forgotten.

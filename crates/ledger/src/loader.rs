@@ -101,7 +101,7 @@ impl Loader {
         if self.ledger.digest_of(sums) != self.digest {
             return Err(Malformed("the checkpoint's parts do not have its digest").into());
         }
-        self.ledger.state.accounts.annexes_mut().finish_loading();
+        self.ledger.state.accounts.finish_loading();
         Ok(self.ledger)
     }
 }

@@ -21,7 +21,7 @@ use crate::region::{Region, WITH_FOREIGN_ROWS};
 use crate::scan::Scan;
 use crate::tally::Tally;
 use crate::undo::{Saved, Store, UndoStep, Value};
-use crate::{Memory, OutOfMemory, Part, PartKey};
+use crate::{Damage, Memory, OutOfMemory, Part, PartKey};
 
 /// What a profile is charged of `account_memory`, besides its own bytes.
 pub const LABEL_BYTES: u64 = size_of::<Label>() as u64;
@@ -33,8 +33,8 @@ const REWRITTEN_PART: u64 = 10;
 /// Once there are more parts than this that are under half full, they are merged.
 const SMALL_PARTS: usize = 8;
 const STEP_ROWS: usize = 8192;
-/// Parts are numbered from 1.
-const NO_HOME: u32 = 0;
+/// Parts are numbered from 1, and stay below this.
+const HOMELESS: u32 = 1 << 31;
 
 /// A profile's place in the array. It differs between replicas.
 #[derive(Clone, Copy, Debug)]
@@ -44,9 +44,10 @@ pub struct ProfileRow(pub u32);
 #[repr(C)]
 struct Label {
     account: u64,
+    /// A part's number, or else [`HOMELESS`] with the last snapshot that had begun when it was changed.
     home: u32,
-    /// The last snapshot that had begun when it was changed.
-    stamp: u32,
+    /// Part of its digest, as it was written. See [`crate::self_check`].
+    check: u32,
 }
 
 /// How many records a stored part has, and how many of them are still right.
@@ -69,6 +70,8 @@ pub struct Profiles {
     homes: BTreeMap<u32, Home>,
     last_part: u32,
     sum: Sum,
+    /// Whether a profile has been found that does not fit its check.
+    is_damaged: bool,
     scan: Scan,
     /// The digest when the last snapshot began.
     snapshot_sum: Sum,
@@ -94,8 +97,9 @@ impl Profiles {
             labels: Region::new((most / ACCOUNT_BYTES) as usize, memory)?,
             bytes: Region::new(most as usize, memory)?,
             homes: BTreeMap::new(),
-            last_part: NO_HOME,
+            last_part: 0,
             sum: Sum::default(),
+            is_damaged: false,
             scan: Scan::default(),
             snapshot_sum: Sum::default(),
             overwritten: Saved::default(),
@@ -120,7 +124,8 @@ impl Profiles {
     pub fn drop_row(&mut self, row: ProfileRow) -> Option<AccountId> {
         let (row, last) = (row.0 as usize, self.labels.len() - 1);
         let (span, last_span) = (self.span(row), self.span(last));
-        self.sum -= digest(self.labels[row].account, &self.bytes[span.clone()]);
+        let before = self.checked_digest(row);
+        self.sum -= before;
         self.homes.entry(self.labels[row].home).and_modify(|home| home.live -= 1);
         self.labels[row] = self.labels[last];
         self.bytes.copy_within(last_span.clone(), span.start);
@@ -185,7 +190,8 @@ impl Profiles {
     }
 
     fn store(&mut self, row: Option<ProfileRow>, account: AccountId, profile: &[u8]) -> ProfileRow {
-        let label = Label { account: account.0, home: NO_HOME, stamp: self.scan.stamp };
+        let after = digest(account.0, profile);
+        let label = Label { account: account.0, home: self.changed_lately(), check: after.0 as u32 };
         let row = row.map_or(self.labels.len(), |row| row.0 as usize);
         let span = self.span(row);
         if row == self.labels.len() {
@@ -195,13 +201,26 @@ impl Profiles {
             if self.scan.unvisited.contains(&row) && self.is_owed(self.labels[row]) {
                 self.write_to_part(row);
             }
+            let before = self.checked_digest(row);
             let old = std::mem::replace(&mut self.labels[row], label);
             self.homes.entry(old.home).and_modify(|home| home.live -= 1);
-            self.sum -= digest(account.0, &self.bytes[span.clone()]);
+            self.sum -= before;
         }
         self.bytes[span].copy_from_slice(profile);
-        self.sum += digest(account.0, profile);
+        self.sum += after;
         ProfileRow(row as u32)
+    }
+
+    /// What a profile has for a home if it has changed since the last snapshot began.
+    fn changed_lately(&self) -> u32 {
+        HOMELESS | self.scan.stamp
+    }
+
+    fn checked_digest(&mut self, row: usize) -> Sum {
+        let Label { account, check, .. } = self.labels[row];
+        let digest = digest(account, &self.bytes[self.span(row)]);
+        self.is_damaged |= digest.0 as u32 != check;
+        digest
     }
 
     fn span(&self, row: usize) -> std::ops::Range<usize> {
@@ -289,7 +308,7 @@ impl Profiles {
             }
             if self.is_owed(label) {
                 self.write_to_part(row);
-            } else if label.home != NO_HOME {
+            } else if label.home < HOMELESS {
                 standing_home = Some(label.home);
             }
             if self.scan.filled_bytes() >= enough || self.scan.has_part_ready() {
@@ -301,13 +320,15 @@ impl Profiles {
 
     /// Whether the snapshot still has to write a profile that is ahead of the cursor.
     fn is_owed(&self, label: Label) -> bool {
-        label.stamp != self.scan.stamp && !self.homes.contains_key(&label.home)
+        label.home != self.changed_lately() && !self.homes.contains_key(&label.home)
     }
 
     fn write_to_part(&mut self, row: usize) {
         if self.scan.filled_bytes() == 0 {
             self.last_part += 1;
+            assert!(self.last_part < HOMELESS, "no shard writes so many parts of profiles");
         }
+        self.checked_digest(row);
         let (span, part) = (self.span(row), self.scan.filling());
         part.extend_from_slice(&self.labels[row].account.to_le_bytes());
         part.extend_from_slice(&self.bytes[span]);
@@ -336,9 +357,10 @@ impl Profiles {
     }
 
     /// Lists the finished snapshot's parts, old and new, and returns its digest.
-    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
+    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Result<Sum, Damage> {
+        Damage::unless(!self.is_damaged, "profiles")?;
         parts.extend(self.homes.keys().copied().map(PartKey::Profiles));
-        self.snapshot_sum
+        Ok(self.snapshot_sum)
     }
 
     /// Prepares to load this many profiles of this size.
@@ -354,7 +376,7 @@ impl Profiles {
 
     /// Says which part is loaded next.
     pub fn begin_loading_part(&mut self, part: u32) -> Result<(), Malformed> {
-        if *self.size == 0 || part <= self.last_part {
+        if *self.size == 0 || part <= self.last_part || part >= HOMELESS / 2 {
             return Err(Malformed("a part of profiles is out of place"));
         }
         self.last_part = part;

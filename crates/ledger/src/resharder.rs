@@ -128,7 +128,7 @@ impl Resharder {
 
     /// The new shard. It has no snapshot yet.
     pub fn finish(mut self) -> Ledger {
-        self.ledger.state.accounts.annexes_mut().finish_loading();
+        self.ledger.state.accounts.finish_loading();
         self.ledger
     }
 }

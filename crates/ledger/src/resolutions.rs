@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::image::{STEP_BYTES, Sum};
 use crate::undo::{Array, Map, UndoStep, Value};
-use crate::{Part, PartKey};
+use crate::{Damage, Part, PartKey};
 
 /// What a resolution is charged of `account_memory`.
 pub const RESOLUTION_BYTES: u64 = 256;
@@ -79,6 +79,8 @@ struct Snapshot {
     /// What those refer to, if a split has come since it began.
     before_split: Option<Array<Vec<Option<Resolved>>>>,
     sum: Sum,
+    /// That of what it has written.
+    written: Sum,
     part_bytes: usize,
     parts: u32,
     bytes: Vec<u8>,
@@ -169,12 +171,14 @@ impl Resolutions {
 
     /// Returns false if there was nothing left to write.
     pub fn step_snapshot(&mut self) -> bool {
-        let Snapshot { owed, before_split, bytes, part_bytes, .. } = &mut self.snapshot;
+        let Snapshot { owed, before_split, bytes, part_bytes, written, .. } = &mut self.snapshot;
         let (all, before) = (before_split.as_ref().unwrap_or(&self.all), bytes.len());
         while bytes.len() < (before + STEP_BYTES).min(*part_bytes).max(before + 1)
             && let Some(place) = owed.next()
         {
+            let start = bytes.len();
             all[place].iter().for_each(|it| it.encode(bytes));
+            *written += xxh3_64(&bytes[start..]);
         }
         bytes.len() > before
     }
@@ -189,10 +193,11 @@ impl Resolutions {
     }
 
     /// Lists its parts, and returns their digest.
-    pub fn finish_snapshot(&mut self, keys: &mut Vec<PartKey>) -> Sum {
-        let Snapshot { parts, sum, .. } = std::mem::take(&mut self.snapshot);
+    pub fn finish_snapshot(&mut self, keys: &mut Vec<PartKey>) -> Result<Sum, Damage> {
+        let Snapshot { parts, sum, written, .. } = std::mem::take(&mut self.snapshot);
+        Damage::unless(written == sum, "resolutions")?;
         keys.extend((0..parts).map(PartKey::Resolutions));
-        sum
+        Ok(sum)
     }
 
     pub fn load(&mut self, part: &[u8]) -> Result<(), Malformed> {

@@ -87,6 +87,7 @@ impl State {
             Tidying::Packing(walk) => !self.accounts.annexes().is_empty() && walk.step(self, Self::pack),
             Tidying::GivingBack => self.accounts.give_back() || self.profiles.give_back(),
         };
+        self.accounts.finish_edit();
         self.tidying = if goes_on { Some(stage) } else { self.begin_stage_after(&stage) };
     }
 

@@ -491,6 +491,12 @@ pub enum Fatal {
         /// The slot of those requests.
         slot: Slot,
     },
+    /// The node's ledger has failed its own check (Rule 4). Its last checkpoint has passed it, so a restart repairs the damage.
+    #[error(
+        "the memory is faulty: {0}; nothing of that has reached a checkpoint, so start the node again, and test this \
+         machine's memory"
+    )]
+    FaultyMemory(ledger::Damage),
     /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
     #[error(
         "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \

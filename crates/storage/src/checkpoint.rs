@@ -73,6 +73,7 @@ impl Checkpoint {
         ledger.begin_snapshot(part_bytes);
         loop {
             match ledger.poll_snapshot() {
+                SnapshotStep::Damaged(damage) => panic!("this machine's memory is faulty: {damage}"),
                 SnapshotStep::Working => {}
                 SnapshotStep::Part(part) => {
                     let id = PartId::of(&part.bytes);

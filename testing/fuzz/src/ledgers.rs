@@ -102,6 +102,7 @@ impl Shard {
     fn finish_checkpoint(&mut self) {
         loop {
             match self.ledger.poll_snapshot() {
+                SnapshotStep::Damaged(damage) => panic!("{damage}"),
                 SnapshotStep::Working => {}
                 SnapshotStep::Part(part) => _ = self.parts.insert(part.key, part.bytes),
                 SnapshotStep::Done(image) => return self.image = image,

@@ -1,38 +1,31 @@
-"""If the leaving node is evicted while a hand-over waits for its checkpoint, it erases its folder uncompared. The command waits out its time, and says that it "was not drained",
-as it is "not a Clockwork service" (CHG-3, CHG-11). Release 0.3 does not wait, and exits with 0 in a sound cluster. f40f16ef makes the wait common under load.
+"""A hand-over whose node was evicted meanwhile waited out its time and failed, although the spare had the place (CHG-3, CHG-11).
 
-Steps: r1s0 writes its checkpoints slowly. `drain r1s0 --hand-over`. While that waits, r1s0 is paused for 1.5 s. Load alone did the same twice ("held up too many slots").
-Expected: exit code 0 once the spare has the place. With --flip, in which a bit has flipped in r0s0 before, the replicas disagree or the balance is right.
-Came: exit code 1 after all of `--seconds`, although the spare has the place. With --flip, a payment that the account cannot cover is approved.
-Cause: `wait_until_compared` (crates/clockwork/src/commands/change/successor.rs:102) takes the reply of a node that has become a spare for an obstacle. Only the command
-waits for the comparison, and the plan admits the ready recruit at any eviction.
---control: no pause. --flip needs the right to write to the memory of its own child.
+Steps: one bit flips in r0s0, which then publishes a checkpoint. `drain r1s0 --hand-over` is paused as soon as it has begun. r1s0 is paused until
+the spare has its place, and then both go on.
+Expected: exit code 0, and the right balance. --control: nothing is paused.
+It needs the right to write to the memory of its own child.
 """
 
-import re
+import os
 import signal
-import sys
-import threading
-import time
-from pathlib import Path
+import subprocess
 
-from machines import CONTROL, World, new_id, verdict
-from memory import flip
+from _faulty_memory import damage, judge, pay_until_published, stage
+from machines import CONTROL, give_up, until
 
-BALANCE, FLIP = 0x2A5B6C7, "--flip" in sys.argv
-w = World([1, 2], spares=[3], voters=[1, 2, 3], crash_after=400, checkpoint_every="1MiB").up()
-file = Path(w.dir, "m2/cluster.toml")
-file.write_text('checkpoint_bytes_per_s = "32KiB"\n' + re.sub(r"(?m)^checkpoint_bytes_per_s.*\n", "", file.read_text()))
-w.run("restart", "r1s0")
-w.open(1, BALANCE + 1), w.pay(1, 1), w.open(2, 10**6)
-if FLIP:
-    flip(w.proc("r0s0").pid, BALANCE, BALANCE | 1 << 26)
-while "checkpoint at slot" not in w.log("r0s0"):
-    w.wire("r0s0", 10).many([(1, new_id(), 2, 1) for _ in range(500)])
-    time.sleep(0.02)
-for delay, what in () if CONTROL else ((4, signal.SIGSTOP), (5.5, signal.SIGCONT)):
-    threading.Timer(delay, w.proc("r1s0").send_signal, [what]).start()
-code = w.run("drain", "r1s0", "--hand-over", "--seconds", 35).returncode
-paid = w.pay(1, BALANCE + 1000)
-is_wrong = bool(paid) and paid[0] == "ok"
-verdict(is_wrong if FLIP else code != 0, f"the hand-over exits {code}, the members are {w.shard()['members']}, and a payment beyond the balance gets {paid}")
+w = stage(replace_after_millis=5000)
+damage(w)
+pay_until_published(w, 1)
+node = w.proc("r1s0")
+words = [w.bin, "drain", "r1s0", "--hand-over", "--seconds", "90"]
+command = subprocess.Popen(words, env=dict(os.environ, CLOCKWORK_CLUSTER=w.file), stdout=subprocess.PIPE, text=True)
+"A spare copies" in command.stdout.readline() or give_up("the hand-over did not begin")
+if not CONTROL:
+    for process in (command, node):
+        process.send_signal(signal.SIGSTOP)
+    is_replaced = until(lambda: set(w.shard()["members"]) == {"r0s0", "spare0"} and not w.shard()["witnesses"], 60)
+    for process in (node, command):
+        process.send_signal(signal.SIGCONT)
+    is_replaced or give_up("the spare did not take the place")
+w.say(command.communicate()[0])
+judge(w, command.returncode)

@@ -21,6 +21,17 @@ const FLIPPED: u64 = BALANCE ^ 1 << 20;
 
 /// Does to the node's memory what a cosmic ray might: changes one bit of the account's balance.
 fn flip_a_bit(harness: &Harness, node: NodeId) {
+    overwrite(harness, node, CARD, BALANCE, FLIPPED);
+}
+
+/// Makes that bit look as if the node had computed it, so that its own check passes. The card must be its only account.
+fn make_the_running_sum_fit(harness: &Harness, node: NodeId) {
+    let sum = |balance| ledger::check_of([[CARD, balance], [0, 1]]).0;
+    overwrite(harness, node, sum(BALANCE), sum(BALANCE), sum(FLIPPED));
+}
+
+/// Replaces `old` wherever it shares a cache line with `beside`.
+fn overwrite(harness: &Harness, node: NodeId, beside: u64, old: u64, new: u64) {
     const LINE: usize = 64;
     let pid = harness.local().pid(node).unwrap();
     let memory = File::options().read(true).write(true).open(format!("/proc/{pid}/mem")).unwrap();
@@ -32,14 +43,14 @@ fn flip_a_bit(harness: &Harness, node: NodeId) {
             let Ok(()) = memory.read_exact_at(&mut page, address) else { break };
             for (line, start) in page.chunks(LINE).zip((address..).step_by(LINE)) {
                 let find = |word: u64| line.chunks(8).position(|it| it == word.to_ne_bytes());
-                if let Some(place) = find(CARD).and(find(BALANCE)) {
-                    memory.write_all_at(&FLIPPED.to_ne_bytes(), start + 8 * place as u64).unwrap();
+                if let Some(place) = find(beside).and(find(old)) {
+                    memory.write_all_at(&new.to_ne_bytes(), start + 8 * place as u64).unwrap();
                     flips += 1;
                 }
             }
         }
     }
-    assert!(flips > 0, "the account was not found in the node's memory");
+    assert!(flips > 0, "the number was not found in the node's memory");
 }
 
 /// A cluster in which the first replica of the card's shard has a wrong balance, and that shard's replicas.
@@ -200,8 +211,24 @@ fn a_blank_replica_copies_no_checkpoint_from_before_a_trusted_replay() {
 }
 
 #[test]
+fn a_replica_with_a_flipped_bit_stops_alone_before_its_checkpoint_and_a_restart_repairs_it() {
+    let layout = Layout::small(Grid { spares: 1, ..SQUARE }).set("checkpoint_every", "256KiB");
+    let (mut harness, [faulty, _]) = with_a_flipped_bit(layout.set("replace_after_millis", 600_000));
+    let load = harness.checked_load(10);
+    let ended = eventually("the faulty replica to stop", || harness.exit_status(faulty));
+    assert!(!ended.success() && harness.local().log(faulty).contains("the memory is faulty"));
+    let listing = harness.run(&format!("inspect {} --accounts", SQUARE.name(faulty)));
+    listing.exits(0).says(&format!("{CARD} {BALANCE} "));
+    harness.start(faulty).unwrap();
+    harness.wait_until_in_service(SQUARE.nodes()).unwrap();
+    assert_eq!(harness.decide(&format!("balance --account {CARD}")).exits(0).json()["balance"], BALANCE);
+    load.passes();
+}
+
+#[test]
 fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked_load() {
     let (mut harness, replicas) = with_a_flipped_bit(Layout::small(SQUARE).set("checkpoint_every", "256KiB"));
+    make_the_running_sum_fit(&harness, replicas[0]);
     let load = harness.checked_load(10);
     let [wrong, right] = differences(&harness, replicas);
     assert!(wrong.len() == 2 && wrong[1].starts_with(&format!("{CARD} {FLIPPED} ")), "{wrong:?}");

@@ -8,6 +8,7 @@ use zerocopy::FromZeros;
 
 use crate::pool::Handle;
 use crate::profiles::ProfileRow;
+use crate::self_check::check_of;
 
 /// What a row is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -180,6 +181,13 @@ impl Account {
         } else {
             Err(Malformed("an account is in a state that it cannot be in"))
         }
+    }
+
+    /// Its share of the [running sum](crate::self_check).
+    #[inline(always)]
+    pub(super) fn check(&self) -> Wrapping<u64> {
+        let [number, net, limit, traits] = self.to_words();
+        check_of([[number, net], [limit, traits]])
     }
 
     /// Without its annex.

@@ -3,6 +3,7 @@
 use types::{AccountHash, AccountId, Buckets};
 
 use super::{Account, AccountKey, Accounts, Lookups};
+use crate::image::Sum;
 
 impl Accounts {
     /// The shard's own. Until an entry has said otherwise, all are.
@@ -66,16 +67,28 @@ impl Accounts {
         let (lowest_end, highest) = (self.table.hashes_around(AccountHash(0)).1, AccountHash(u64::MAX));
         let highest_first = self.table.hashes_around(highest).0;
         if lowest_end.is_some() && lowest_end <= first {
+            self.give_up_rows_around(AccountHash(0));
             self.table.drop_segment(AccountHash(0));
         } else if end.is_some_and(|end| end < highest_first) {
             // The highest segment must stay, so it takes over from the one below it, and is emptied in the end.
+            self.give_up_rows_around(AccountHash(highest_first.0 - 1));
             self.table.drop_segment(AccountHash(highest_first.0 - 1));
         } else {
-            end.into_iter().for_each(|_| self.table.empty_around(highest));
+            if end.is_some() {
+                self.give_up_rows_around(highest);
+                self.table.empty_around(highest);
+            }
             self.table.fit_directory();
             self.has_foreign_rows = false;
         }
         self.has_foreign_rows
+    }
+
+    /// Takes the segment of `hash` out of the running sum.
+    fn give_up_rows_around(&mut self, hash: AccountHash) {
+        self.finish_edit();
+        self.table.list(self.table.groups_around(hash), &mut self.listed);
+        self.checks -= self.listed.iter().map(|&row| self.table[row].check()).sum::<Sum>();
     }
 
     /// Gives a huge page that is no longer needed back to the system. False if there was none.

@@ -16,6 +16,7 @@ pub use table::Row;
 use table::Table;
 
 use crate::annex::Annexes;
+use crate::image::Sum;
 use crate::region::BATCH;
 use crate::tally::Tally;
 use crate::undo::{Saved, UndoStep};
@@ -83,6 +84,10 @@ pub struct Accounts {
     opened: Saved<AccountId>,
     /// A bit is set for each account that has been opened since the latest look-up. Many hashes share one.
     lately_opened: [u64; LATELY_OPENED_WORDS],
+    /// The [running sum](crate::self_check) of all rows but the one that is being edited, and what it was as each entry began.
+    checks: Sum,
+    earlier_checks: Saved<Sum>,
+    being_edited: Option<Row>,
     snapshot: Snapshot,
     /// These only keep their memory from one use to the next.
     listed: Vec<Row>,
@@ -113,6 +118,9 @@ impl Accounts {
             edited: Saved::default(),
             opened: Saved::default(),
             lately_opened: [0; _],
+            checks: Sum::default(),
+            earlier_checks: Saved::default(),
+            being_edited: None,
             snapshot: Snapshot::default(),
             listed: Vec::new(),
             moving: Moving::default(),
@@ -120,6 +128,11 @@ impl Accounts {
     }
 
     pub fn undo_step(&mut self, undo_step: UndoStep) {
+        self.finish_edit();
+        self.checks = self.earlier_checks.undo_step(undo_step).pop().unwrap_or(self.checks);
+        if undo_step == UndoStep::Begin {
+            self.earlier_checks.save(|| self.checks);
+        }
         self.annexes.undo_step(undo_step);
         self.rows.undo_step(undo_step);
         self.cards.undo_step(undo_step);
@@ -229,13 +242,29 @@ impl Accounts {
     /// The one way to change an account or its annex.
     #[inline(always)]
     pub fn edit(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
+        self.finish_edit();
         let account = &mut self.table[row];
+        (self.being_edited, self.checks) = (Some(row), self.checks - account.check());
         self.edited.save(|| *account);
         if self.snapshot.is_owed(row, account) {
             self.snapshot.write_early(account, &self.annexes);
             account.set_skipped(true);
         }
         (account, &mut self.annexes)
+    }
+
+    /// Takes the row that was edited last back into the running sum. That is due before rows move, and before the ledger rests.
+    #[inline(always)]
+    pub fn finish_edit(&mut self) {
+        if let Some(row) = self.being_edited.take() {
+            self.checks += self.table[row].check();
+        }
+    }
+
+    /// Loaded holds do not expire before this is called.
+    pub fn finish_loading(&mut self) {
+        self.finish_edit();
+        self.annexes.finish_loading();
     }
 
     /// Adds an account that does not exist yet. `None` if no budget that the ledger can be given has space for it.
@@ -251,6 +280,7 @@ impl Accounts {
             self.cards.add(key.hash.bucket(), 1);
         }
         self.opened.save(|| key.number);
+        self.checks += account.check();
         account.set_skipped(true);
         self.place(key.hash, &account).or_else(|| {
             self.cut(key.hash, |hashes| *hashes.select_nth_unstable(Table::share_to_cut(hashes.len())).1);
@@ -274,6 +304,7 @@ impl Accounts {
     /// Cuts the segment of `hash` where `choose` says, which is shown the hashes of its accounts.
     #[inline(never)]
     fn cut(&mut self, hash: AccountHash, choose: impl FnOnce(&mut [u64]) -> u64) {
+        self.finish_edit();
         let Moving { mut accounts, mut hashes, mut words } = std::mem::take(&mut self.moving);
         self.table.list(self.table.groups_around(hash), &mut self.listed);
         accounts.extend(self.listed.iter().map(|&row| self.table[row]));

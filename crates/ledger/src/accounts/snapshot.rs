@@ -21,7 +21,7 @@ use crate::annex::Annexes;
 use crate::image::Sum;
 use crate::region::BATCH;
 use crate::scan::Scan;
-use crate::{Part, PartKey};
+use crate::{Damage, Part, PartKey};
 
 /// About how many plain accounts one step writes.
 const STEP_ACCOUNTS: usize = 2048;
@@ -44,6 +44,8 @@ pub struct Snapshot {
     parts: u32,
     /// The digest of what has been written.
     sum: Sum,
+    /// What is left of the [running sums](crate::self_check) as it began, after taking out what has been written.
+    unaccounted: Sum,
 }
 
 impl Snapshot {
@@ -69,7 +71,9 @@ impl Snapshot {
         let goes_on = [limit, traits] != self.previous || account.annex.is_some();
         append_pair([number, zigzag(net.cast_signed())], goes_on, part);
         self.sum += account.digest();
+        self.unaccounted -= account.check();
         if goes_on {
+            self.unaccounted -= annexes.check_of(account);
             append_pair([zigzag(limit.cast_signed()), traits], account.annex.is_some(), part);
             self.previous = [limit, traits];
             self.sum += append_annex(account, annexes, part);
@@ -130,7 +134,8 @@ impl Accounts {
     }
 
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
-        self.snapshot = Snapshot::default();
+        self.finish_edit();
+        self.snapshot = Snapshot { unaccounted: self.checks + self.annexes.checks(), ..Snapshot::default() };
         self.snapshot.scan.begin(self.table.all_groups(), part_bytes);
         for cut in self.table.cuts() {
             self.snapshot.scan.filling().push(CUT);
@@ -174,9 +179,10 @@ impl Accounts {
     }
 
     /// Lists the finished snapshot's parts, and returns its digest.
-    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
+    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Result<Sum, Damage> {
+        Damage::unless(self.snapshot.unaccounted.0 == 0, "accounts")?;
         parts.extend((0..self.snapshot.parts).map(PartKey::Accounts));
-        self.snapshot.sum
+        Ok(self.snapshot.sum)
     }
 
     /// Adds the accounts of a part, and returns their digest.

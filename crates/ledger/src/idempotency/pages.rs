@@ -17,8 +17,9 @@ use super::stored_response::{Origin, StoredResponse};
 use super::streams::Stream;
 use crate::image::{STEP_BYTES, Sum};
 use crate::region::Region;
+use crate::self_check::Crc;
 use crate::undo::{Array, Map, Saved, UndoStep, Value};
-use crate::{Memory, OutOfMemory, Part, PartKey};
+use crate::{Damage, Memory, OutOfMemory, Part, PartKey};
 
 const LEAST_PAGES: usize = 4;
 /// The pool has so many more places than pages, so that a page's place is seldom taken while an undo could bring it back.
@@ -49,6 +50,8 @@ struct Page {
     newest_millis: u64,
     /// How much of it the last snapshot has, and the digest of that.
     stored: Option<(usize, Digest)>,
+    /// See [`crate::self_check`].
+    crc: Crc,
 }
 
 /// A page's number is the same on every replica. Its *place* in the pool is not.
@@ -91,16 +94,18 @@ struct Snapshot {
     /// Polling empties this first. Without polling it is bounded by the pages that were owed.
     ready: VecDeque<Part>,
     sum: Sum,
+    is_damaged: bool,
 }
 
 /// A page that the snapshot has yet to copy.
 struct Owed {
     place: usize,
-    /// How long it was when the snapshot began.
-    length: usize,
+    /// The page's when the snapshot began, which says how long it was then.
+    expected: Crc,
     copied: Vec<u8>,
     /// Of what has been copied.
     digest: Digest,
+    crc: Crc,
 }
 
 /// A page is hashed in the pieces in which a snapshot copies it.
@@ -229,6 +234,19 @@ impl Pages {
         block
     }
 
+    /// Extends the CRCs of the pages that are being filled.
+    pub fn cover_appended(&mut self) {
+        (*self.filling).into_iter().flatten().for_each(|place| self.cover(place));
+    }
+
+    fn cover(&mut self, place: usize) {
+        let mut crc = self.pages[place].crc;
+        if crc.length() < self.pages[place].writer.length {
+            crc.extend_to(self.page(place));
+            self.pages.edit(place).crc = crc;
+        }
+    }
+
     fn next_number(&self) -> u64 {
         self.live.last_key_value().map_or(0, |(number, _)| number + 1)
     }
@@ -238,6 +256,7 @@ impl Pages {
     fn turn_page(&mut self, stream: Stream, number: u64, origin: Origin) -> usize {
         let place = self.take_place();
         if let Some(last) = self.filling[usize::from(stream.0)].replace(place) {
+            self.cover(last);
             self.full.insert((self.pages[last].newest_millis, self.pages[last].number), last);
         }
         self.live.insert(number, place);
@@ -325,16 +344,19 @@ impl Pages {
     }
 
     pub fn begin_snapshot(&mut self) {
-        let mut snapshot = Snapshot { listed: self.live.keys().copied().collect(), ..Snapshot::default() };
+        self.cover_appended();
+        let (listed, is_damaged) = (self.live.keys().copied().collect(), self.snapshot.is_damaged);
+        let mut snapshot = Snapshot { listed, is_damaged, ..Snapshot::default() };
         for place in self.full.values().copied().chain(self.filling.into_iter().flatten()) {
-            let Page { number, writer: PageWriter { length, .. }, stored, .. } = self.pages[place];
+            let Page { number, writer: PageWriter { length, .. }, stored, crc, .. } = self.pages[place];
             match stored {
                 Some((stored_length, digest)) if stored_length == length => snapshot.sum += digest.0,
                 _ => snapshot.owed.push_back(Owed {
                     place,
-                    length,
+                    expected: crc,
                     copied: Vec::new(),
                     digest: Digest(number),
+                    crc: Crc::default(),
                 }),
             }
         }
@@ -365,13 +387,16 @@ impl Pages {
 
     /// Copies a piece of the page with this index among the owed.
     fn copy_piece(&mut self, index: usize) {
-        let Owed { place, length, ref mut copied, ref mut digest } = self.snapshot.owed[index];
+        let Owed { place, expected, ref mut copied, ref mut digest, ref mut crc } = self.snapshot.owed[index];
+        let length = expected.length();
         let left = &self.bytes[place * self.place_bytes..][copied.len()..length];
         let piece = &left[..left.len().min(STEP_BYTES)];
         copied.reserve_exact(left.len());
         copied.extend_from_slice(piece);
         *digest = digest.then(piece);
+        crc.extend_to(copied);
         if copied.len() == length {
+            self.snapshot.is_damaged |= *crc != expected;
             let page = self.pages.edit(place);
             page.stored = Some((length, *digest));
             self.snapshot.sum += digest.0;
@@ -382,9 +407,10 @@ impl Pages {
     }
 
     /// Lists the finished snapshot's parts, old and new, and returns its digest.
-    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Sum {
+    pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Result<Sum, Damage> {
+        Damage::unless(!self.snapshot.is_damaged, "remembered answers")?;
         parts.extend(self.snapshot.listed.iter().copied().map(PartKey::IdempotencyTable));
-        self.snapshot.sum
+        Ok(self.snapshot.sum)
     }
 
     /// Has memory warmed for loading this many pages, and returns how much that is.
@@ -421,6 +447,7 @@ impl Pages {
         }
         let digest = digest_of(number, bytes);
         page.stored = Some((bytes.len(), digest));
+        page.crc.extend_to(bytes);
         Ok(Wrapping(digest.0))
     }
 }

@@ -3,6 +3,7 @@
 mod budgets;
 mod clearing;
 mod collisions;
+mod faulty_memory;
 mod forgetting;
 mod growing;
 mod holds;

@@ -239,6 +239,7 @@ impl Shard {
     /// One step of the running snapshot. If it was the last, returns the keys that the snapshot wrote.
     pub fn poll(&mut self) -> Option<Vec<PartKey>> {
         match self.ledger.poll_snapshot() {
+            SnapshotStep::Damaged(damage) => panic!("{damage}"),
             SnapshotStep::Working => None,
             SnapshotStep::Part(part) => {
                 assert!(self.emitted.insert(part.key, part.bytes).is_none(), "{:?} came twice", part.key);

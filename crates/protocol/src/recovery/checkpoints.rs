@@ -17,7 +17,7 @@ use types::{Configuration, Epoch, Point, Slot};
 
 use super::resting::RestingParts;
 use crate::context::{Context, Pace};
-use crate::{CheckpointStatus, Event};
+use crate::{CheckpointStatus, Event, Fatal};
 
 /// Steps of a snapshot in one slot. Each takes about a tenth of a millisecond.
 const STEPS_PER_SLOT: u32 = 4;
@@ -297,6 +297,10 @@ impl Checkpoints {
         match ledger.poll_snapshot() {
             SnapshotStep::Working => {}
             SnapshotStep::Done(image) => draft.image = Some(image),
+            SnapshotStep::Damaged(damage) => {
+                self.stage = Stage::Idle;
+                cx.stop(Fatal::FaultyMemory(damage));
+            }
             SnapshotStep::Part(part) => {
                 self.pace.spend(cx.awake, part.bytes.len() as u64, cx.config.tuning.checkpoint_bytes_per_s);
                 draft.in_flight += 1;

@@ -75,6 +75,7 @@ pub fn snapshot(ledger: &mut Ledger, previous: &Checkpoint) -> (Arc<Checkpoint>,
     ledger.begin_snapshot(PAGE);
     loop {
         match ledger.poll_snapshot() {
+            SnapshotStep::Damaged(damage) => panic!("{damage}"),
             SnapshotStep::Working => {}
             SnapshotStep::Part(part) => {
                 ids.insert(part.key, PartId::of(&part.bytes));

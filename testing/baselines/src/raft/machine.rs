@@ -171,7 +171,8 @@ impl Applier {
             return;
         }
         let piece = match self.ledger.poll_snapshot() {
-            SnapshotStep::Working => return,
+            SnapshotStep::Damaged(damage) => panic!("{damage}"),
+SnapshotStep::Working => return,
             SnapshotStep::Part(part) => Piece::Part(part),
             SnapshotStep::Done(image) => {
                 Piece::End(Box::new(image), self.snapshot.take().expect("it was running"))

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use protocol::{Stage, State};
+use protocol::Stage;
 use server::admin::{self, AfterDrain, Lineup};
 use types::{Configuration, NodeId, NodeSet, ReplicaSet};
 
@@ -59,27 +59,38 @@ pub fn hand_over(
         !(status.spares_with_room | status.recruits).is_empty(),
         "no spare that stands by has the room to take over from {name}; nothing was changed, so add or start one"
     );
+    let (configuration, set) = timeout.at_most(TIME_TO_RECRUIT).until(|| place_of(cluster, node))?;
     output_mode.say(format!(
         "A spare copies shard {} to take over from {name}. `clockwork status` shows how far it is.",
         status.shard.0
     ));
+    // If the node is evicted meanwhile, the recruit has its place without any drain.
+    let heir = || -> anyhow::Result<Option<NodeId>> {
+        let configurations = read_configurations(cluster, NodeSet::only(node))?;
+        let now = configurations.iter().find(|it| it.shard == configuration.shard);
+        let holder = now
+            .map(|it| it.holder_of(set))
+            .filter(|&holder| now.is_some_and(|it| it.member_set().contains(holder)));
+        Ok(holder.map(|it| cluster.grid.node(it, configuration.shard)).filter(|&it| it != node))
+    };
     let ask = || {
         admin::find_successor(cluster, node)?;
         recruit_for(cluster, node)
     };
     // An epoch lasts for `hung_after` before its lists are changed.
     let patience = TIME_TO_RECRUIT + cluster.settings.slot() * cluster.tuning.hung_after;
-    timeout.at_most(patience).until(|| ask().map(drop))?;
-    let mut successor = node;
+    timeout.at_most(patience).until(|| heir()?.map_or_else(ask, Ok))?;
     let copy = || {
-        successor = ask()?;
+        if let Some(heir) = heir()? {
+            return Ok(heir);
+        }
+        let successor = ask()?;
         let progress = admin::status(cluster, successor)?.status.progress;
         let is_ready = progress.is_some_and(|it| it.stage == Stage::Ready);
         ensure!(is_ready, "{} has yet to catch up", cluster.grid.name(successor));
-        Ok(())
+        Ok(successor)
     };
-    (timeout.until(copy).and_then(|()| wait_until_compared(cluster, node, timeout)))
-        .with_context(|| format!("{name} was not drained"))?;
+    let successor = timeout.until(copy).with_context(|| format!("{name} was not drained"))?;
     // The standbys learn a moment late of the epoch that named the recruit, and until then the node refuses.
     let order = || {
         expect_dispensable(cluster, NodeSet::only(node))?;
@@ -95,33 +106,21 @@ pub fn hand_over(
     Ok(successor)
 }
 
-/// The successor may have copied a checkpoint that `node` is still writing. Only once that is compared can its state go (Rule 4).
-fn wait_until_compared(cluster: &Cluster, node: NodeId, timeout: Timeout) -> anyhow::Result<()> {
-    let mut awaited = None;
-    let state = timeout.until(|| {
-        let status = admin::status(cluster, node)?.status;
-        let next = status.checkpoint.and_then(|it| it.next);
-        // Under load a slow replica is always writing one, so only the first counts.
-        let Some(next) = next.filter(|&it| it == *awaited.get_or_insert(it)) else { return Ok(status.state) };
-        for peer in Lineup::known_to(&status).replicas().without(node).iter() {
-            let theirs = admin::status(cluster, peer)?.status.checkpoint;
-            ensure!(theirs.is_none_or(|it| it.slot < next), "it has yet to compare its checkpoint");
-        }
-        Ok(status.state)
-    })?;
-    ensure!(state != State::Diverged, "the replicas disagree; see `clockwork status`");
-    Ok(())
-}
-
 /// The recruit for the place of `node`.
 fn recruit_for(cluster: &Cluster, node: NodeId) -> anyhow::Result<NodeId> {
-    let configuration = configuration_with_member(cluster, node)?.context("it is no member just now")?;
-    let (grid, shard) = (cluster.grid, configuration.shard);
-    let set = grid.replica_id(node, shard).and_then(|it| configuration.set_of(it));
-    let recruit = set.and_then(|set| configuration.recruits.get(&set)).map(|&it| grid.node(it, shard));
+    let ((configuration, set), grid) = (place_of(cluster, node)?, cluster.grid);
+    let shard = configuration.shard;
+    let recruit = configuration.recruits.get(&set).map(|&it| grid.node(it, shard));
     recruit.filter(|&it| grid.with_disks().contains(it)).context(
         "no spare has been recruited; it needs room, and a machine that has no other replica of the shard",
     )
+}
+
+/// The configuration in which `node` is a member, and the replica set whose place it has there.
+fn place_of(cluster: &Cluster, node: NodeId) -> anyhow::Result<(Configuration, u8)> {
+    let configuration = configuration_with_member(cluster, node)?.context("it is no member just now")?;
+    let set = cluster.grid.replica_id(node, configuration.shard).and_then(|it| configuration.set_of(it));
+    Ok((configuration, set.context("it has no replica's place")?))
 }
 
 /// That of the shard in which `node` is a member as a replica.

@@ -1,0 +1,64 @@
+//! How a ledger notices that its memory is faulty, before a checkpoint can pass the damage on.
+//!
+//! A checkpoint's digest is computed from memory as it is, so a flipped bit would get a valid one. A joiner, a child or a backup
+//! could then copy it, and replace the sound replica. So whatever a snapshot writes has a check that was taken when it was right:
+//!
+//! - Rows, annexes and resolutions each have a running sum of their items' checks. A change takes out the check of the item as it
+//!   finds it, and adds that of the item as it leaves it. A bit that flips between two changes leaves a difference for good.
+//! - A snapshot writes only some profiles, so each has a check of its own.
+//! - A page of the idempotency table only grows, and has a CRC that is extended after each entry.
+//!
+//! No check is stored or sent: a loader takes them anew. A value that is computed wrongly is summed as it is, and only the
+//! comparison between members catches that.
+
+use std::num::Wrapping;
+
+use crc_fast::{CrcAlgorithm, Digest};
+
+use crate::image::Sum;
+
+/// What a snapshot has found to differ from what the ledger put there.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0} have changed in memory without any request")]
+pub struct Damage(&'static str);
+
+impl Damage {
+    /// Fails unless `what` are sound.
+    pub(crate) fn unless(are_sound: bool, what: &'static str) -> Result<(), Self> {
+        if are_sound { Ok(()) } else { Err(Self(what)) }
+    }
+}
+
+/// The check of an item with these fields. Every payment takes two, so it is one multiplication for each pair. It needs no key,
+/// as a fault does not aim.
+#[inline(always)]
+pub fn check_of<const PAIRS: usize>(pairs: [[u64; 2]; PAIRS]) -> Sum {
+    const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mix = |(place, [left, right]): (usize, [u64; 2])| {
+        let [first, second] = [1, 2].map(|it| ODD.wrapping_mul(2 * place as u64 + it));
+        let product = u128::from(left ^ first) * u128::from(right ^ second);
+        Wrapping(product as u64 ^ (product >> 64) as u64)
+    };
+    pairs.into_iter().enumerate().map(mix).sum()
+}
+
+/// The CRC of the bytes so far, however they were divided.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Crc {
+    state: u32,
+    length: usize,
+}
+
+impl Crc {
+    /// Takes in what `bytes` have gained.
+    pub fn extend_to(&mut self, bytes: &[u8]) {
+        let mut digest = Digest::new_with_init_state(CrcAlgorithm::Crc32Iscsi, self.state.into());
+        digest.update(&bytes[self.length..]);
+        *self = Self { state: digest.get_state() as u32, length: bytes.len() };
+    }
+
+    /// How many bytes it covers.
+    pub fn length(self) -> usize {
+        self.length
+    }
+}
