@@ -58,6 +58,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [late-requests](decisions/late-requests.md) | Giving money back exactly once, after its ID has been forgotten. |
 | [log-format](decisions/log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](decisions/checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
+| [self-check](decisions/self-check.md) | How does a replica know that its own memory is faulty? |
 | [coming-back](decisions/coming-back.md) | Copying a shard under load. |
 | [pacing-copies](decisions/pacing-copies.md) | A copy that goes as fast as commits allow. |
 | [catching-up](decisions/catching-up.md) | Replaying the log over a real network. |
@@ -151,6 +152,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job before and after those were fixed. |
 | [audit](runs/audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [promises-of-0.1](promises-of-0.1.md) | The first list of promises, P1 to P99, and what changed in them up to release 0.4. |
 | [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
 | [cost-of-the-fixes-since-0.3](runs/cost-of-the-fixes-since-0.3.md) | The peak before and after those fixes. |
 | [review-of-changed-tests](runs/review-of-changed-tests.md) | Whether the tests that changed since release 0.3 are as strict as before. |
@@ -168,6 +170,11 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [billion-accounts](runs/billion-accounts.md) | Can three sites carry a billion accounts through an upgrade, a doubling and the loss of a site? |
 | [thousand-machines](runs/thousand-machines.md) | Does Clockwork work on 1,000 small machines? |
 | [thousand-processes](runs/thousand-processes.md) | A thousand processes on one machine |
+| [remaining-stalls-of-0.3](runs/remaining-stalls-of-0.3.md) | What became of the smaller stalls of release 0.3? |
+| [first-design](runs/first-design.md) | Performance of the first design |
+| [first-design-machines](runs/first-design-machines.md) | The first design on separate machines |
+| [peak-of-release-0.3](runs/peak-of-release-0.3.md) | What does release 0.3 do at the peak? |
+| [rejoin-under-load](runs/rejoin-under-load.md) | A blank replica set rejoins while the load goes on |
 
 ## Old words and paths
 

@@ -3,7 +3,7 @@
 Severity: wrong answer. Status: fixed.
 
 **How it showed.** The developer who had added the step pointed it out, and a review confirmed it on real processes. A clearing row named a completion or an increment that had yet to come. That message then got `94`, or `13`, and the hold or the pending refund that it quoted was gone.
-[P77](../../docs/concepts/promises.md) says that `94` has no effect. The developer of `clear` reported it of their own fix, and another developer showed it on real processes. No release had it.
+[P77](../promises-of-0.1.md) says that `94` has no effect. The developer of `clear` reported it of their own fix, and another developer showed it on real processes. No release had it.
 
 **Cause.** Three fixes had the edge end the hold that such a row had paid for, whatever the message was to be answered.
 

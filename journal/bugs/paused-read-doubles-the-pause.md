@@ -1,6 +1,6 @@
 # A router that woke from a pause could stay deaf for as long again
 
-Fixed on 2027-01-08, in release 0.3. Release 0.2 has the bug.
+Severity: stall. Status: fixed on 2027-01-08, in release 0.3. Release 0.2 has the bug.
 
 The scenario `freeze_each_router` failed twice in one day. We put the first failure down to an overloaded machine, which was wrong. In the history of the second, a router that had been frozen for 5.8 s
 answered a few requests, and then none for 5.8 s more.

@@ -1,6 +1,6 @@
 # A restart ran the old release again when a link had been changed
 
-Fixed on 2027-01-08, in release 0.3.
+Severity: false report. Status: fixed on 2027-01-08, in release 0.3.
 
 In [a rehearsal](../runs/billion-accounts.md) we installed a release by pointing a symbolic link at it. `clockwork restart` then took all 16 processes in turn, and each came back with the old release. Finalizing was refused, as it should be.
 

@@ -1,6 +1,6 @@
 # Splits filled the disks of all witnesses
 
-Fixed in part on 2027-01-08, before release 0.3.
+Severity: stall. Status: fixed in part on 2027-01-08, before release 0.3.
 
 In [the run with a billion accounts](../runs/billion-accounts.md), each of four spares had reserved 2 GiB for each of eight shards, on a disk of 24 GiB. They did the same for six children, which filled their disks.
 Their witnesses then failed and were started again, those of the old shards too, and `status` said that the loss of a site would stop a shard.

@@ -1,6 +1,6 @@
 # A split cut a router off from half of a shard's accounts
 
-Fixed on 2027-01-08, before release 0.3.
+Severity: stall. Status: fixed on 2027-01-08, before release 0.3.
 
 We added spares, and left one router with the old cluster file. `clockwork wait` and `clockwork shard split` both succeeded. That router could reach only the one replica of the child that its file had.
 Once that was killed, it refused 16 of 40 accounts as `unavailable`. With two new spares as the replicas it would have done so at once, and a split cannot be undone.

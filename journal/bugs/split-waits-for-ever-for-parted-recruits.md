@@ -1,6 +1,6 @@
 # A split waited for ever when its recruits could not hear each other
 
-Fixed on 2027-01-08, before release 0.3.
+Severity: stall. Status: fixed on 2027-01-08, before release 0.3.
 
 After `clockwork fault partition spare0 spare1`, both recruits caught up and stayed `ready`. The parent rightly did not decide, but it judged each recruit alone, and so never gave up either.
 The split kept both spares, and the command did not end even after its `--seconds`, as the bytes that they had fetched kept growing.

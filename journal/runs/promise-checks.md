@@ -1,6 +1,6 @@
 # Checks of the promises from outside
 
-[The 95 promises](../../docs/concepts/promises.md) were checked by somebody who wrote none of the code. Every node, spare, router, edge and arbiter was a process of its own. Clients recorded
+[The 95 promises](../promises-of-0.1.md) were checked by somebody who wrote none of the code. Every node, spare, router, edge and arbiter was a process of its own. Clients recorded
 what they sent and got back while those failed under load, and the record was then checked.
 
 ## At bd7595f

@@ -1,4 +1,4 @@
-//! Measures a host and its links, and recommends a cluster's timing: `docs/operating/doctor.md`.
+//! Measures a host and its links, and recommends a cluster's timing: `docs/operating/deploy.md`.
 //!
 //! What gets a healthy node evicted is a silence, and it does not matter whether the scheduler or the network
 //! caused it. So the doctor rehearses: one thread, with a node's priority, wakes every millisecond, works a little,

@@ -173,7 +173,7 @@ at most f of a shard's machines lose their disks; and the arbiter is a true comp
 
 ## Sites, migration, upgrades and splits
 
-These came after that commit. [The list for release 0.3](../../journal/promises-of-0.3.md) is frozen too, and has them in full. The regression scripts cite its numbers, such as SPLIT-6.
+These came after that commit. [The list for release 0.3](promises-of-0.3.md) is frozen too, and has them in full. The regression scripts cite its numbers, such as SPLIT-6.
 
 | No. | Promise | Source | Condition | Broken by |
 | --- | --- | --- | --- | --- |
@@ -203,12 +203,12 @@ The rows above keep their wording. These notes say where the system now differs 
 | No. | Change |
 | --- | --- |
 | P13 | It now also holds for a late retry through an archive, which is compared by lifetime and profile too. |
-| P44 | A gateway's `reverse` still cannot take back a posted refund. A card network's reversal or declined advice over ISO 8583 now does, once, since the refund otherwise [stayed credited](../../journal/bugs/iso-refund-stays-credited.md) against the network's books. |
-| P25 | Narrowed by [the quick failover](../../journal/decisions/fast-failover.md) of 0.2. Such faults still cause no refusal, but a silence over `suspect_after` may evict. `crash_after` alone keeps the old promise. |
-| P54 | Since 0.2 the archive goes on [shard by shard](../../journal/decisions/several-archivers.md), with any number of archivers. Its files are a prefix of each shard's feed. |
-| P66, P67, P74 | Since 0.2 a purchase is known by [the network's life-cycle ID and step](../../journal/decisions/purchases.md), and a message by those and its class. `clear` needs a running archive, and repeats are known as far back as that reaches. |
+| P44 | A gateway's `reverse` still cannot take back a posted refund. A card network's reversal or declined advice over ISO 8583 now does, once, since the refund otherwise [stayed credited](bugs/iso-refund-stays-credited.md) against the network's books. |
+| P25 | Narrowed by [the quick failover](decisions/fast-failover.md) of 0.2. Such faults still cause no refusal, but a silence over `suspect_after` may evict. `crash_after` alone keeps the old promise. |
+| P54 | Since 0.2 the archive goes on [shard by shard](decisions/several-archivers.md), with any number of archivers. Its files are a prefix of each shard's feed. |
+| P66, P67, P74 | Since 0.2 a purchase is known by [the network's life-cycle ID and step](decisions/purchases.md), and a message by those and its class. `clear` needs a running archive, and repeats are known as far back as that reaches. |
 | P77 | Since 0.2 a refused advice moves no money, but is in the feed as an exception for a person. Unknown fields are passed over. |
-| P27 | Narrowed. A blank machine stands for a destroyed one only after `recover accept-loss`, since [an unmounted disk looks the same](../../journal/bugs/empty-folder-lets-a-cold-start-go-on.md). The README lists that wait as an open bug. |
+| P27 | Narrowed. A blank machine stands for a destroyed one only after `recover accept-loss`, since [an unmounted disk looks the same](bugs/empty-folder-lets-a-cold-start-go-on.md). The README lists that wait as an open bug. |
 | P31 | Narrowed. Payments go on without a quorum of the voters only in a shard that has all its replicas. One with a replica away or being replaced [stops within 5 s](../internals/protocol.md#leases), and loses nothing. |
 | P32 | etcd is gone. Three replicas outlive any two machines with five [voters](../operating/voters.md) on different machines. That holds for L4 too. |
 | P84 | It needs `--shard`, and the missing machine may still run if one of its clocks keeps time. It refuses the folder of a replica that was replaced, if the shard has since been whole and none of its members is known to have stopped. |
