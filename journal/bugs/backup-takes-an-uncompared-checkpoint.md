@@ -1,6 +1,6 @@
 # A backup took a checkpoint that no other replica had compared
 
-Severity: wrong balance. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong balance. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of the operator's tools.
 
@@ -15,3 +15,5 @@ Severity: wrong balance. Status: fixed in part. Date: 2027-01-09.
 **Tests.** `backup/backup_takes_a_checkpoint_that_was_never_compared.py`.
 
 **Cost.** One more call to each replica. A hung replica delays a backup's start by that call's 5 s.
+
+Since 2027-01-10 [a ledger checks its own memory](../decisions/self-check.md), which ends what was left.

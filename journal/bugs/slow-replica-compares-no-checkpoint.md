@@ -1,6 +1,6 @@
 # A replica that was two checkpoints behind compared none
 
-Severity: wrong balance, and the sound copy lost. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong balance, and the sound copy lost. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the fix for hand-overs](hand-over-copies-an-uncompared-checkpoint.md).
 
@@ -17,3 +17,5 @@ Our first version kept the digest only within its epoch. Naming the recruit begi
 **Tests.** `replays/hand_over_passes_a_checkpoint_that_is_two_behind.py`. No model covers the comparison of checkpoints; 100 seeds of the profile `divergence` pass.
 
 **Cost.** None.
+
+Since 2027-01-10 [a ledger checks its own memory](../decisions/self-check.md), which ends what was left.

@@ -47,4 +47,4 @@ The hand-over lost its wait. Staging that showed one more false failure: a node 
 
 ## The cost
 
-COST
+It has yet to be measured.

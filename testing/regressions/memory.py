@@ -21,15 +21,16 @@ def flip(pid: int, old: int, new: int) -> None:
     os.close(memory)
 
 
-def miscompute(pid: int, account: int, old: int, new: int) -> None:
-    """Changes the balance of a ledger's only account, and its running sum to fit, as if the ledger had computed it so."""
+def miscompute(pid: int, balances: dict[int, int], account: int, new: int) -> None:
+    """Changes a balance, and the ledger's running sum to fit, as if it had been computed so. `balances` has every account."""
 
-    def running_sum(balance: int) -> int:
+    def running_sum(balances: dict[int, int]) -> int:
         total = 0
-        for place, pair in enumerate([(account, balance), (0, 1)]):
-            left, right = (word ^ 0x9E3779B97F4A7C15 * (2 * place + it) % 2**64 for it, word in enumerate(pair, 1))
-            total += (left * right >> 64) ^ (left * right % 2**64)
+        for row in balances.items():
+            for place, pair in enumerate([row, (0, 1)]):
+                left, right = (word ^ 0x9E3779B97F4A7C15 * (2 * place + it) % 2**64 for it, word in enumerate(pair, 1))
+                total += (left * right >> 64) ^ (left * right % 2**64)
         return (total + 2**63) % 2**64 - 2**63
 
-    flip(pid, old, new)
-    flip(pid, running_sum(old), running_sum(new))
+    flip(pid, balances[account], new)
+    flip(pid, running_sum(balances), running_sum(balances | {account: new}))

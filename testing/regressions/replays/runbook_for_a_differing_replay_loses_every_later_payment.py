@@ -1,6 +1,6 @@
 """The runbook's "A replay differs" loses every payment since the sound replica stopped, while it says that nothing is lost (CHG-11, STAT-6).
 
-Steps: r1s0 is down, and one bit of account 1 flips in the memory of r0s0. r1s0 returns, and stops with "the replay differs". Payments on other
+Steps: r1s0 is down, and r0s0 computes one bit of account 1 wrongly. r1s0 returns, and stops with "the replay differs". Payments on other
 accounts go on, and after `replace_after_millis` a spare takes its place from a later checkpoint, which frees the witness. The operator finds
 that r1s0 is the right one, and follows step 4: move the other replicas' folders aside, start r1s0 with `--trust-replay-through`, and go on with
 step 7 of "Replicas disagree", whose `accept-loss` "loses nothing here, as the other folder has every answer".
@@ -18,7 +18,7 @@ from pathlib import Path
 
 from _operating import CONTROL, Ledger, need, opening, verdict
 from lib import give_up, new_id
-from memory import flip
+from memory import miscompute
 
 BALANCE, BIT = 0x2A5B6C7, 1 << 26
 
@@ -42,7 +42,7 @@ c.ask(2, new_id(), 1, BALANCE - 1000)
 time.sleep(0.5)
 c.kill("r1s0")
 c.ask(1, new_id(), 3, 1)
-flip(c.procs["r0s0"].pid, BALANCE, BALANCE | BIT)
+miscompute(c.procs["r0s0"].pid, {1: BALANCE, 2: 1000, 3: 999}, 1, BALANCE | BIT)
 c.ask(1, new_id(), 1, 5)
 c.start("r1s0")
 slot = need("r1s0 did not stop", lambda: re.search(r"the replay differs.*?slot (\d+)", c.log("r1s0")))[1]
