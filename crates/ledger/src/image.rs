@@ -5,6 +5,8 @@ use types::{Budgets, Digest, Epoch, Lineage, Point, Scope, Slot};
 
 use crate::Calendar;
 
+use crate::Damage;
+
 /// One step of a snapshot.
 #[derive(Debug)]
 pub enum SnapshotStep {
@@ -14,6 +16,8 @@ pub enum SnapshotStep {
     Part(Part),
     /// The snapshot is complete.
     Done(Image),
+    /// The snapshot is over, and its parts must not be used. Nor may the ledger: load the last checkpoint instead.
+    Damaged(Damage),
 }
 
 /// One file's worth of a snapshot.
