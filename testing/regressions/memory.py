@@ -19,3 +19,18 @@ def flip(pid: int, old: int, new: int) -> None:
                 if found.start() % 8 == 0:
                     os.pwrite(memory, struct.pack("<q", new), at + found.start())
     os.close(memory)
+
+
+def miscompute(pid: int, balances: dict[int, int], account: int, new: int) -> None:
+    """Changes a balance, and the ledger's running sum to fit, as if it had been computed so. `balances` has every account."""
+
+    def running_sum(balances: dict[int, int]) -> int:
+        total = 0
+        for row in balances.items():
+            for place, pair in enumerate([row, (0, 1)]):
+                left, right = (word ^ 0x9E3779B97F4A7C15 * (2 * place + it) % 2**64 for it, word in enumerate(pair, 1))
+                total += (left * right >> 64) ^ (left * right % 2**64)
+        return (total + 2**63) % 2**64 - 2**63
+
+    flip(pid, balances[account], new)
+    flip(pid, running_sum(balances), running_sum(balances | {account: new}))

@@ -137,7 +137,7 @@ impl Resharder {
     /// The new shard. It has no snapshot yet, and its first entry takes the wall clocks as they are.
     pub fn finish(mut self) -> Ledger {
         *self.ledger.state.calendar = Some(Calendar::resuming(self.time, self.wall));
-        self.ledger.state.accounts.annexes_mut().finish_loading();
+        self.ledger.state.accounts.finish_loading();
         self.ledger
     }
 }

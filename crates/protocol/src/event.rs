@@ -296,6 +296,11 @@ pub enum Event {
         "refusing requests: most clocks would make ledger time leap, but {clock} is {seconds} s behind them; set the wrong ones right"
     )]
     TimeContradicted { clock: Contradictor, seconds: u64 },
+    #[error(
+        "most wall clocks are {wall_ahead_seconds:+} s from ledger time, which meets them in {} s unless they are set right",
+        closes_in.as_secs()
+    )]
+    TimeGap { wall_ahead_seconds: i64, closes_in: std::time::Duration },
     #[error("adopted epoch {epoch}")]
     Adopted { epoch: Epoch, members: Names, reason: String },
     #[error("serving in epoch {epoch} with {members}")]
@@ -491,6 +496,12 @@ pub enum Fatal {
         /// The slot of those requests.
         slot: Slot,
     },
+    /// The node's ledger has failed its own check (Rule 4). Its last checkpoint has passed it, so a restart repairs the damage.
+    #[error(
+        "the memory is faulty: {0}; nothing of that has reached a checkpoint, so start the node again, and test this \
+         machine's memory"
+    )]
+    FaultyMemory(ledger::Damage),
     /// The node's log is not a beginning of the cluster's. That follows an operator's `accept-loss`.
     #[error(
         "this data folder holds slots up to {slot} that the cluster's log does not; it may have the only \

@@ -4,6 +4,7 @@ mod budgets;
 mod clearing;
 mod clocks;
 mod collisions;
+mod faulty_memory;
 mod forgetting;
 mod growing;
 mod holds;
