@@ -23,9 +23,8 @@ pub struct Calendar {
     pub wall: UnixTime,
     /// That entry's [`Entry::slot_time`].
     pub slot_time: UnixTime,
-    /// For how long the shard has run since ledger time last was the wall clocks'. `None` if they need not wait: an operator has
-    /// accepted them.
-    waited_micros: Option<u64>,
+    /// For how long the shard has run since ledger time last was the wall clocks'.
+    waited_micros: u64,
 }
 
 /// A difference between ledger time and the wall clocks.
@@ -43,12 +42,12 @@ impl Calendar {
     /// Sound clocks and short stalls make differences up to this. They are followed like any other, but are not shown as gaps.
     pub const LEAST_GAP: Duration = Duration::from_secs(1);
 
-    /// A new ledger has no time to keep to.
+    /// A new ledger has no time to keep to, so its first entry takes the wall clocks as they are.
     pub(crate) const BLANK: Self = Self::resuming(UnixTime(0), UnixTime(0));
 
-    /// That of a ledger which an operator has built at `time`. Its first entry takes the wall clocks as they are.
+    /// That of a ledger which was restored at `time`. It goes on as after an outage.
     pub(crate) const fn resuming(time: UnixTime, wall: UnixTime) -> Self {
-        Self { time, wall, slot_time: UnixTime(0), waited_micros: None }
+        Self { time, wall, slot_time: UnixTime(0), waited_micros: 0 }
     }
 
     /// The calendar as of `entry`. A log has none before its first entry with [`Clocks`], and its slots tell the time until then.
@@ -57,7 +56,7 @@ impl Calendar {
         let slot_time = entry.slot_time;
         let has_begun = before.is_some_and(|it| it.slot_time > UnixTime(0));
         let clocks = entry.clocks().or(has_begun.then(|| Clocks::accepted(slot_time)))?;
-        let first = Self { time: slot_time, wall: slot_time, slot_time, waited_micros: Some(0) };
+        let first = Self { time: slot_time, wall: slot_time, slot_time, waited_micros: 0 };
         Some(before.unwrap_or(first).advanced(slot_time, clocks))
     }
 
@@ -68,18 +67,15 @@ impl Calendar {
         let running = self.time + Duration::from_micros(step_micros);
         // Clocks that were behind have earned no trust for being ahead.
         let has_turned = self.wall < self.time && wall > running;
-        let earlier = if has_turned { Some(0) } else { self.waited_micros };
-        let waited_micros = earlier.filter(|_| !clocks.is_accepted).map(|it| it.saturating_add(step_micros));
+        let waited_micros = step_micros.saturating_add(if has_turned { 0 } else { self.waited_micros });
+        let needed = distance(wall, running) / GAP_PER_WAIT;
         // What the machines vouch for counts for this entry alone.
-        let held = waited_micros.map_or(Duration::MAX, Duration::from_micros).max(clocks.vouched);
-        let (time, waited_micros) = match distance(wall, running) / GAP_PER_WAIT <= held {
+        let is_believed = needed <= Duration::from_micros(waited_micros).max(clocks.vouched);
+        let (time, waited_micros) = match is_believed || clocks.is_accepted || self.time == UnixTime(0) {
             false => (running, waited_micros),
-            true if wall >= self.time => (wall, Some(0)),
-            // Time stands still until the wall clocks reach it. An acceptance covers only the gap that was seen.
-            true => {
-                let accepted = || (self.time - wall + Self::LONGEST_STEP) / GAP_PER_WAIT;
-                (self.time, waited_micros.or_else(|| Some(accepted().as_micros() as u64)))
-            }
+            true if wall >= self.time => (wall, 0),
+            // Time stands still until the wall clocks reach it.
+            true => (self.time, waited_micros.max(needed.as_micros() as u64)),
         };
         Self { time, wall, slot_time, waited_micros }
     }
@@ -92,7 +88,7 @@ impl Calendar {
     /// The open gap, if any.
     pub fn gap(&self) -> Option<Gap> {
         let size = Some(distance(self.wall, self.time)).filter(|&it| it > Self::LEAST_GAP)?;
-        let waited = self.waited_micros.map_or(Duration::MAX, Duration::from_micros);
+        let waited = Duration::from_micros(self.waited_micros);
         Some(Gap {
             wall_ahead_nanos: self.wall.0.checked_signed_diff(self.time.0).unwrap_or(i64::MAX),
             closes_in: (size / GAP_PER_WAIT).saturating_sub(waited) + (self.time - self.wall),
@@ -105,7 +101,7 @@ impl Calendar {
     }
 
     pub(crate) fn add_to(self, digest: Digest) -> Digest {
-        let words = [self.time.0, self.wall.0, self.slot_time.0, self.waited_micros.unwrap_or(u64::MAX)];
+        let words = [self.time.0, self.wall.0, self.slot_time.0, self.waited_micros];
         digest.then(words.map(u64::to_le_bytes).as_flattened())
     }
 }

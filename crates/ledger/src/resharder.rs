@@ -134,7 +134,7 @@ impl Resharder {
         self
     }
 
-    /// The new shard. It has no snapshot yet, and its first entry takes the wall clocks as they are.
+    /// The new shard. It has no snapshot yet, and its time goes on from the old shards' as after an outage.
     pub fn finish(mut self) -> Ledger {
         *self.ledger.state.calendar = Some(Calendar::resuming(self.time, self.wall));
         self.ledger.state.accounts.finish_loading();

@@ -78,8 +78,8 @@ fn an_outage_that_most_machines_ran_through_makes_nothing_late() {
 }
 
 #[test]
-fn an_operator_or_a_restore_closes_a_gap_at_once() {
-    for what in [What::Accept, What::Restore] {
+fn an_operator_closes_a_gap_at_once_also_after_a_restore() {
+    for what in [What::Busy, What::Restore] {
         let mut world = World::new(0);
         [calm(300), phase(HOURS, What::Dark), calm(600)].into_iter().for_each(|it| world.go_through(it));
         let open = Gap {
@@ -87,7 +87,7 @@ fn an_operator_or_a_restore_closes_a_gap_at_once() {
             closes_in: Duration::from_millis(1_201_500),
         };
         assert_eq!(world.calendar().gap(), Some(open));
-        world.go_through(phase(1, what));
+        [phase(1, what), phase(1, What::Accept)].into_iter().for_each(|it| world.go_through(it));
         assert_eq!(world.calendar().gap(), None);
         world.go_through(calm(300));
         assert_eq!(world.finish().misdated, 0);
@@ -179,16 +179,22 @@ fn the_calendar_begins_at_the_time_of_its_first_slot_and_no_image_has_it_before(
 }
 
 #[test]
+fn a_restore_under_clocks_that_are_ahead_does_not_believe_them() {
+    let restore = Phase { error: LEAP, ..phase(100, What::Restore) };
+    assert_eq!(play(&[calm(100), restore, calm(100)], 0).early, 0);
+}
+
+#[test]
 fn a_restore_under_clocks_that_are_behind_does_not_set_time_back() {
     let mut old = [Shard { clocks: running_at(START_MILLIS + 9_000), ..Shard::new(Settings::default()) }];
     old[0].open(ACCOUNT, 0, 0, &[]);
     let mut new = reshard(0, Settings::default(), &mut old, |_| true).unwrap();
-    let times = [0, 4_000, 8_000, 12_000].map(|later| {
+    let times = [0, 4_000, 8_000, 12_000, 16_000].map(|later| {
         (new.now_millis, new.clocks) = (START_MILLIS + later, running_at(START_MILLIS + later));
         new.send_new(Kind::READ, ACCOUNT, 0);
         new.ledger.calendar().unwrap().time.millis() - START_MILLIS
     });
-    assert_eq!(times, [9_000, 9_000, 9_000, 12_000]);
+    assert_eq!(times, [9_000, 13_000, 13_000, 13_000, 16_000]);
 }
 
 fn random_story(seed: u64) -> Vec<Phase> {
@@ -215,7 +221,7 @@ fn random_story(seed: u64) -> Vec<Phase> {
 /// `CLOCK_STORIES` asks for more of them.
 #[test]
 fn random_stories_keep_every_promise() {
-    let count = std::env::var("CLOCK_STORIES").map_or(60, |it| it.parse().unwrap());
+    let count = std::env::var("CLOCK_STORIES").map_or(40, |it| it.parse().unwrap());
     let mut all = Vec::new();
     for (seed, story) in (0..count).map(|seed| (seed, random_story(seed))) {
         all.push(

@@ -228,7 +228,7 @@ impl World {
             What::NewArchive => self.archive = Archive::default(),
             What::Busy | What::Idle | What::Advices | What::Accept => {}
         }
-        if matches!(phase.what, What::Accept | What::Restore) {
+        if phase.what == What::Accept {
             self.accepted_lead = self.accepted_lead.max(phase.error);
         }
         let gap = self.now + phase.error - seconds(self.calendar().time);
