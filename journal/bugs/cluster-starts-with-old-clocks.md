@@ -1,6 +1,6 @@
 # A cluster that starts with old clocks denies their correction
 
-Severity: stall. Status: no fix possible. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** Seed 7200000185 of the simulator.
 
@@ -28,3 +28,5 @@ A second went on for the rest of the run. The operator now stops once the shard 
 That excuses this wait, and fixes nothing. Such a shard must still recover after the command.
 
 **Cost.** None.
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). The correction still looks like a false leap, but waiting no longer costs service. The shard serves, and a gap of 97 s closes after 49 s. The scenario `rule-5-cluster-starts-with-old-clocks` holds. A cluster keeps the old behaviour until its upgrade is finalized.

@@ -1,6 +1,6 @@
 # Shards part as they hurry back to the wall clocks
 
-Severity: wrong order across shards. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong order across shards. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The simulator, with seed 54170123 at 15e03a38, and later with seed 307.
 
@@ -30,3 +30,5 @@ If most pacers run 8% fast, it stays 2.8 s ahead, where it stayed 0.3 s. A lead 
 The fix also caused a stall, as [steps back now add up](steps-back-add-up.md).
 
 **What is left.** A step back of 2.5 to 3 s still parts the shards for several seconds, and so does a smaller one while a sole pacer keeps the time. The scenario `rule-14-long-step-back-parts-the-shards` is expected to fail.
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). No wall clock steers a slot clock, so nothing hurries back. The scenario `rule-14-long-step-back-parts-the-shards` holds. A cluster keeps the old behaviour until its upgrade is finalized.

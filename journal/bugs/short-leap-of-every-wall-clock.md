@@ -1,6 +1,6 @@
 # A short leap of every wall clock expired holds, and stopped the shard for days
 
-Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 An independent test of the stated limits found it. All wall clocks were eight days ahead for 3 s, as one bad time server can make them. A hold of seven days expired, and its money was spent. Once the clocks were right the shard decided nothing, since ledger time never goes back.
 Seed 7100330 of the simulator met the same leap when the only right clock, a voter's, fell silent.
@@ -44,3 +44,5 @@ The first version lacked the last of those, and seed 29 of `long-outage` stalled
 ## What is left
 
 If every member and most voters start during the leap, and no standby denies it yet, the shard follows it. Their clocks and disks then show just what they would after a true outage, from which the shard must resume by itself. So no rule can tell the two apart.
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). The shard serves through the leap, whoever restarts, and ledger time follows it only after half its size. The scenario `rule-5-every-process-restarts-during-a-leap` and the script `time/every_process_restarts_during_a_leap.py` hold. A cluster keeps the old behaviour until its upgrade is finalized.

@@ -1,6 +1,6 @@
 # Small steps back of the wall clocks add up, and stop every shard
 
-Severity: stall. Status: open. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the fix for shards that part](shards-part-as-they-hurry-back.md), on real processes.
 
@@ -14,3 +14,5 @@ So a further step of as little as 0.5 s can do what took 3 s before. We had weig
 **Tests.** The scenario `rule-5-two-steps-back-add-up` and `time/two_small_steps_back_add_up_and_stop_every_shard.py` are expected to fail. The scenario passes without its second step.
 
 **Cost.** None.
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). Slots ignore both steps. The scenario `rule-5-two-steps-back-add-up` and the script `time/two_small_steps_back_add_up_and_stop_every_shard.py` hold. A cluster keeps the old behaviour until its upgrade is finalized.

@@ -1,6 +1,6 @@
 # A suspended standby denied a true outage
 
-Severity: stall. Status: fixed in part. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of this round's fixes to clocks.
 
@@ -18,3 +18,5 @@ And a node takes no count that its log shows to be wrong.
 
 **What is left.** A hypervisor can pause a guest without its knowledge, and a time service then steps its wall clock. If every replica and voter was down meanwhile, that is just what a standby sees when they all restart during a false leap.
 The shard then waits, as it does when [a cluster starts with old clocks](cluster-starts-with-old-clocks.md).
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). Nobody denies anything, so a pause that a hypervisor hides stops nothing either. The scenario `rule-5-paused-standby-denies-a-true-outage` holds. A cluster keeps the old behaviour until its upgrade is finalized.

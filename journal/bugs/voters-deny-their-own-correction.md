@@ -1,6 +1,6 @@
 # Voters that are set right by 10 to 12 s stop a shard that restarts
 
-Severity: stall. Status: open. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The simulator, with seeds 77001985 and 77002186 at 8a37d734.
 
@@ -11,3 +11,5 @@ Severity: stall. Status: open. Date: 2027-01-09.
 **Fix.** None was built. The count could be raised to the log's time, but the log may lead a count by 10 s with that count's own leave, so each restart would then let a false leap of 10 s through. That needs the model of Rule 5.
 
 **Tests.** The scenario `rule-5-voters-deny-their-own-correction` is expected to fail.
+
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). Voters deny nothing. The scenario `rule-5-voters-deny-their-own-correction` holds. A cluster keeps the old behaviour until its upgrade is finalized.

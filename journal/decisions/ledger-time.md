@@ -1,5 +1,7 @@
 # Ledger time
 
+This decision was replaced on 2027-01-10 by [slots that tell no date](slots-and-the-calendar.md). It still describes a cluster of version 16.
+
 One machine's monotonic clock could carry ledger time days ahead, for good. Now every slot that is proposed, closed or confirmed must be within 5 s of
 what most wall clocks, and at least two, were heard to say, and slot clocks are steered to the median. The price is that a lone replica needs the
 arbiter all the time, and that service waits when most clocks are set back.

@@ -7,10 +7,11 @@ use arbiter::Arbiter;
 use config::{Cluster, EdgeConfig};
 use serde::Serialize;
 use server::admin::{self, AdminError};
-use types::{Configuration, NodeSet, Version, VersionState, Versions};
+use types::{Configuration, NodeSet, ShardId, Version, VersionState, Versions};
 
 use crate::commands::status::edge_release;
 use crate::survey::survey_patiently;
+use crate::time_gaps::TimeGaps;
 
 /// What kind of program something is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -64,6 +65,8 @@ pub struct Releases {
     pub configurations: Vec<Configuration>,
     /// The earliest state of the cluster's record that a voter had, before any other process was asked.
     pub stored_by_all: Option<VersionState>,
+    /// The shards whose clocks are in dispute. New rules must not begin at such a time, as they tell old purchases by it.
+    time_gaps: BTreeSet<ShardId>,
 }
 
 impl Releases {
@@ -125,12 +128,22 @@ impl Releases {
             version_in_use: None,
             disk_counts: false,
         }));
-        Ok(Self { programs, configurations, stored_by_all })
+        let is_behind = stored_by_all.is_none_or(|it| it.version_in_use < Version::CURRENT);
+        let time_gaps = if is_behind { TimeGaps::survey(cluster).shards() } else { BTreeSet::new() };
+        Ok(Self { programs, configurations, stored_by_all, time_gaps })
     }
 
     /// Each process that cannot follow to `target`, and why.
     pub fn obstacles(&self, target: Version) -> Vec<(Kind, String)> {
-        self.programs.iter().filter_map(|it| Some((it.kind, it.obstacle(target)?))).collect()
+        let gaps = self.time_gaps.iter().map(|ShardId(shard)| {
+            (
+                Kind::Node,
+                format!(
+                    "the ledger time of shard {shard} is not that of its wall clocks; see `clockwork status`"
+                ),
+            )
+        });
+        self.programs.iter().filter_map(|it| Some((it.kind, it.obstacle(target)?))).chain(gaps).collect()
     }
 }
 

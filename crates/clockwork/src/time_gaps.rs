@@ -6,7 +6,8 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use config::Cluster;
-use protocol::{Contradictor, Status};
+use protocol::clock::MAX_LEAD;
+use protocol::{Contradictor, State, Status};
 use server::admin;
 use types::{NodeId, NodeSet, ShardId, UnixTime};
 
@@ -38,7 +39,8 @@ impl TimeGaps {
     /// The shards whose clocks are in dispute, either way.
     pub fn shards(&self) -> BTreeSet<ShardId> {
         let statuses = self.0.iter().map(|(_, status)| status);
-        statuses.filter(|it| it.time_gap().is_some() || it.contradictor.is_some()).map(|it| it.shard).collect()
+        let waits = |it: &Status| it.state == State::Stalled && Duration::from_nanos(it.lead_nanos.unsigned_abs()) > MAX_LEAD;
+        statuses.filter(|it| it.time_gap().is_some() || it.contradictor.is_some() || waits(it)).map(|it| it.shard).collect()
     }
 
     /// The latest time that [`accept`](Self::accept) would give a shard.

@@ -3,7 +3,7 @@
 Steps: all of an account's 1,000 are held for seven days, and every wall clock steps eight days ahead. The operator runs `recover accept-time`, first
 without its flag.
 
-Expected: the money stays held until the command has its flag, and can then be spent. Needs libfaketime.
+Expected: the shard serves, `status` names the gap, and the money stays held until the command has its flag, and can then be spent. Needs libfaketime.
 """
 
 import os
@@ -37,11 +37,12 @@ if c.ask(6, new_id(), 7, 1000, struct.pack("<I", 7 * DAY * 1000))[0] != "ok":
     give_up("no hold")
 set_clock(8 * DAY)
 time.sleep(3)
+is_shown = "behind most wall clocks" in c.run("status").stdout
 asked = c.run("recover", "accept-time").returncode
 before = c.pay(7, 1000, new_id(int((time.time() + 8 * DAY) * 1000)), seconds=3)
 confirmed = c.run("recover", "accept-time", "--clocks-are-right").returncode
 after = c.pay(7, 1000, new_id(int((time.time() + 8 * DAY) * 1000)), seconds=12)
 verdict(
-    asked != 0 and not before and confirmed == 0 and after and after[0] == "ok",
-    f"without the flag the command exits {asked}, and a payment gets {before}; with it {confirmed}, and {after}",
+    is_shown and asked != 0 and before and before[0] == "insufficient_funds" and confirmed == 0 and after and after[0] == "ok",
+    f"status shows the gap: {is_shown}; without the flag the command exits {asked}, and a payment gets {before}; with it {confirmed}, and {after}",
 )
