@@ -29,7 +29,7 @@ A prototype of about 150 lines passed all nine cases, where `68c2bb2c` failed ea
 
 ## What we built
 
-[The protocol](../../docs/internals/protocol.md#time) has the rule. These are the choices within it.
+[The protocol](../../docs/internals/protocol.md#time) has the rule. [The calendar](calendar.md) has the ledger's half. These are the choices in the rest.
 
 **Half the size.** With a fixed wait, a leap that outlasts the wait does unbounded harm. With a wait in proportion, ledger time gets ahead by at most twice as long as the clocks have been wrong, and nobody needs to know how long an outage was.
 
@@ -54,6 +54,7 @@ Until finalizing, the slot is still the date, and `clock/dated` keeps all of the
 ## What went wrong on the way
 
 - We let any fresh reading of a voter end the doubt after a suspension. With three replicas the old readings were still half, and an entry got a wall time from 70 s before. The scenario `rule-5-suspension-misdates-nothing` found it.
+- We first stated the bound on a lead by how long the clocks had been *ahead*. But time for which they were behind counts toward the same wait, so the bound goes by how long they have been wrong. The model `calendars.rs` checks that for every order of three steps, jumps and outages on three machines.
 - We expected ledger time to stay within 250 ms when one of four clocks is set back. It lags by 0.5 s, as the majority then needs a voter that the last call did not wait for.
 
 ## The price

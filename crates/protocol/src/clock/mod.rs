@@ -22,6 +22,7 @@ pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use timekeeper::Timekeeper;
 pub use tree::{pacer_shards, pacer_shards_of_router};
 use types::{Moment, NodeId, ShardId, UnixTime};
+pub use wall_time::{WallTime, Word};
 
 /// No entry's wall time is further than this ahead of what most wall clocks were heard to say.
 pub const MAX_LEAD: Duration = Duration::from_secs(5);

@@ -13,13 +13,15 @@ use super::{MAX_LEAD, TOLERANCE, reached_by_most};
 
 /// What one process has said of its machine's wall clock.
 #[derive(Clone, Copy, Debug)]
-struct Word {
-    machine: u32,
+pub struct Word {
+    /// Whose clock it is.
+    pub machine: u32,
     /// The clock has come at least this far.
-    time: UnixTime,
+    pub time: UnixTime,
     /// How much older the reading was than the call that brought it.
-    age: Duration,
-    steady_for: Duration,
+    pub age: Duration,
+    /// For how long it had been steady.
+    pub steady_for: Duration,
 }
 
 impl Word {
@@ -41,7 +43,7 @@ pub struct WallTime {
 
 impl WallTime {
     /// What a node hears whose own clock has been `steady_for` so long. One machine's word is never enough.
-    pub fn of(hearing: Hearing<'_>, steady_for: Duration) -> Option<Self> {
+    pub(super) fn of(hearing: Hearing<'_>, steady_for: Duration) -> Option<Self> {
         let Hearing { now, cx, peers, arbiter, .. } = hearing;
         let own = Word { machine: cx.config.place.machine, time: now.wall, age: Duration::ZERO, steady_for };
         if Bug::TrustOneClock.is_planted() {
@@ -82,7 +84,7 @@ impl WallTime {
     }
 
     /// A machine's time is its first word. Any of its processes may vouch for it, as the others may have restarted.
-    fn by_machine(words: &[Word]) -> Option<Self> {
+    pub fn by_machine(words: &[Word]) -> Option<Self> {
         let is_first =
             |&(index, word): &(usize, &Word)| words[..index].iter().all(|it| it.machine != word.machine);
         let machines: Vec<_> = words.iter().enumerate().filter(is_first).map(|(_, word)| word).collect();

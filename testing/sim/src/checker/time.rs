@@ -5,7 +5,7 @@
 //!
 //! Ledger time is held to two bounds on its *lead* over true time. While every monotonic clock is sound, it may take only a lead
 //! that one process has heard from two machines at once. And whatever any clock does, it leads by at most 5 s plus twice the time
-//! for which two machines' wall clocks have been ahead. Only a shard's first entry, an operator and dated slots may go beyond that.
+//! for which two machines' wall clocks have been wrong. Only a shard's first entry, an operator and dated slots may go beyond that.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -77,8 +77,8 @@ struct ShardTime {
 #[derive(Debug, Default)]
 pub struct LedgerTime {
     shards: BTreeMap<ShardId, ShardTime>,
-    /// For how long two machines' wall clocks have been ahead, as of the last look, and when that was if they were then.
-    ahead_for: (Duration, Option<Duration>),
+    /// For how long two machines' wall clocks have been wrong, as of the last look, and when that was if they were then.
+    wrong_for: (Duration, Option<Duration>),
     /// The greatest lead that needed no wait.
     granted: i64,
     /// Until when an operator's word may reach the log.
@@ -112,13 +112,13 @@ impl LedgerTime {
 
     /// Takes every machine's wall clock.
     pub fn note_walls(&mut self, now: Duration, walls: impl Iterator<Item = (u32, UnixTime)>) {
-        let ahead: BTreeSet<_> =
-            walls.filter(|&(_, wall)| lead(wall, now) > SLACK_NANOS).map(|(machine, _)| machine).collect();
-        self.ahead_for = (self.time_ahead(now), (ahead.len() > 1).then_some(now));
+        let wrong: BTreeSet<_> =
+            walls.filter(|&(_, wall)| lead(wall, now).abs() > SLACK_NANOS).map(|(machine, _)| machine).collect();
+        self.wrong_for = (self.time_wrong(now), (wrong.len() > 1).then_some(now));
     }
 
-    fn time_ahead(&self, now: Duration) -> Duration {
-        self.ahead_for.0 + self.ahead_for.1.map_or(Duration::ZERO, |since| now - since)
+    fn time_wrong(&self, now: Duration) -> Duration {
+        self.wrong_for.0 + self.wrong_for.1.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// The operator has run `recover accept-time`.
@@ -147,12 +147,12 @@ impl LedgerTime {
         self.wall_error = (self.wall_error.0.max(wall_lead), self.wall_error.1.max(-wall_lead));
         // A monotonic clock that runs fast counts the wait as fast.
         let waited =
-            self.time_ahead(now).mul_f64(if self.has_bad_monotonic_clock { FASTEST_CLOCK } else { 1.0 });
+            self.time_wrong(now).mul_f64(if self.has_bad_monotonic_clock { FASTEST_CLOCK } else { 1.0 });
         let most = self.granted.max(self.dated_lead) + (MAX_LEAD + 2 * waited).as_nanos() as i64;
         demand!(
             lead <= most,
             LedgerTime,
-            "{who:?} is {lead} ns ahead, but clocks were so for only {waited:?}"
+            "{who:?} is {lead} ns ahead, but clocks were wrong for only {waited:?}"
         );
         self.note_lead(who, lead, 0)
     }

@@ -12,11 +12,12 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Eight models stand apart: [`results`] for Rule 4, [`leaps`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Nine models stand apart: [`results`] for Rule 4, [`calendars`] and [`leaps`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
 mod bounds;
+mod calendars;
 mod changes;
 mod leaps;
 mod model;
@@ -132,6 +133,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
+        checks.extend(searches!(calendars::Calendars::SUITE, identity));
         checks.extend(searches!(leaps::Leaps::SUITE, identity));
         checks.extend(searches!(results::Results::SUITE, identity));
         checks.extend(searches!(voters::SUITE, identity));
