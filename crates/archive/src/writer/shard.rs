@@ -168,6 +168,7 @@ impl ShardFollower {
                 (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
             }
             let (blocks, mut step) = (reader.read(needed)?, self.next_step());
+            blocks.last().map_or(Ok(()), |block| self.writer.prepare_for(block, self.term))?;
             let mut unborn = self.unborn();
             for (index, block) in blocks.iter().enumerate() {
                 if expected.take().is_some_and(|first| first != block.head.branch_first) {
@@ -189,13 +190,7 @@ impl ShardFollower {
     }
 
     fn next_step(&self) -> Step {
-        Step {
-            shard: self.shard,
-            changes: Vec::new(),
-            tracks: [self.track; 2],
-            given_up: Vec::new(),
-            born: Vec::new(),
-        }
+        Step { shard: self.shard, tracks: [self.track; 2], ..Step::default() }
     }
 
     /// The shard's children that the feed has named, and that have no track yet.
@@ -220,6 +215,7 @@ impl ShardFollower {
         }
         track.lineage.reach(head.branch());
         (track.slot, track.time) = (head.point.slot, head.time);
+        track.clock_gap = step.clock_gaps.note(&head, track.clock_gap);
         track.gapless_since.get_or_insert(head.time);
         Ok(())
     }
@@ -276,6 +272,16 @@ impl ShardFollower {
             Ok(true)
         })?;
         self.track = after;
+        Ok(())
+    }
+}
+
+impl Writer {
+    /// Raises the archive's format if `block` needs that, before any file has its changes.
+    pub(super) fn prepare_for(&self, block: &Block, term: u64) -> Result<()> {
+        if block.head.newest_id_millis.is_some() && !self.head().has_wall() {
+            self.commit(term, |manifest| Ok(manifest.take_up_wall()))?;
+        }
         Ok(())
     }
 }
