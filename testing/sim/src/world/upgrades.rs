@@ -38,7 +38,7 @@ pub struct Upgrade {
 impl Upgrade {
     pub fn new(first: Version) -> Self {
         let (installed, marked, old, cuts) = Default::default();
-        let old_speaks = Versions { newest: first, ..Versions::CURRENT };
+        let old_speaks = Versions { newest: first, ..Versions::PREVIOUS };
         Self { old_speaks, record: VersionState::first(first), installed, marked, old, survey: None, cuts }
     }
 }
