@@ -25,17 +25,17 @@ use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, eventuall
 const ALWAYS: Range<UnixTime> = UnixTime(0)..UnixTime(u64::MAX);
 
 /// One shard, with spares for so many splits.
-fn layout(splits: u16) -> Layout {
+pub fn layout(splits: u16) -> Layout {
     Layout::small(Grid { spares: 2 * splits + 1, ..PAIR }).set("feed_bytes", "64MiB")
 }
 
-fn started(layout: &Layout) -> Harness {
+pub fn started(layout: &Layout) -> Harness {
     let mut harness = Harness::started(layout);
     harness.wait_until_all_serve().unwrap();
     harness
 }
 
-fn split(harness: &Harness, shard: u16) {
+pub fn split(harness: &Harness, shard: u16) {
     harness.run("wait --seconds 90").exits(0);
     harness.run(&format!("shard split --shard {shard}")).exits(0);
 }
@@ -58,7 +58,7 @@ fn replicas_of(harness: &Harness, shard: u16) -> Vec<String> {
 }
 
 /// Loads follow each other from before `work` until after it. Returns their checked history, which is also left in the file `history`.
-fn under_load(harness: &mut Harness, work: impl FnOnce(&mut Harness) + Send) -> Vec<Record> {
+pub fn under_load(harness: &mut Harness, work: impl FnOnce(&mut Harness) + Send) -> Vec<Record> {
     let folder = &harness.path().to_owned();
     let load = || {
         clockwork(folder, &format!("load {LEDGER} {TRAFFIC} --seconds 2 --settle-seconds 90 --history last"))
@@ -79,12 +79,12 @@ fn under_load(harness: &mut Harness, work: impl FnOnce(&mut Harness) + Send) -> 
     history
 }
 
-fn archive_at(path: &Path) -> Archive {
+pub fn archive_at(path: &Path) -> Archive {
     Archive::at(Place::at(path.to_str().unwrap()).unwrap())
 }
 
 /// The slot up to which the archive calls itself complete, and the positions that it has up to there.
-fn archived(archive: &Archive) -> Option<(Slot, Vec<(u64, i64)>)> {
+pub fn archived(archive: &Archive) -> Option<(Slot, Vec<(u64, i64)>)> {
     let read = archive.read(|view| {
         let (end, mut positions) = (view.coverage()?.through.slot, Vec::new());
         view.for_each_change(ALWAYS, |&Change { position, .. }| {
@@ -97,7 +97,7 @@ fn archived(archive: &Archive) -> Option<(Slot, Vec<(u64, i64)>)> {
     read.ok()
 }
 
-fn positions_through(end: Slot, feed: &[Line]) -> Vec<(u64, i64)> {
+pub fn positions_through(end: Slot, feed: &[Line]) -> Vec<(u64, i64)> {
     feed.iter().map(|it| (it.slot, it.place)).filter(|&(slot, _)| slot <= end.0).collect()
 }
 
