@@ -15,6 +15,7 @@ mod progress;
 mod releases;
 mod sizing;
 mod stop;
+mod time_gaps;
 
 use std::process::ExitCode;
 

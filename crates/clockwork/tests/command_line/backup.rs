@@ -358,7 +358,7 @@ fn restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions(
 }
 
 #[test]
-fn a_restored_cluster_waits_for_the_clocks_rather_than_take_ledger_time_back() {
+fn a_restored_cluster_serves_with_clocks_behind_its_backup_and_takes_no_ledger_time_back() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);
     let path = old.path().join("saved/manifest");
