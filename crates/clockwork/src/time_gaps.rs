@@ -39,8 +39,13 @@ impl TimeGaps {
     /// The shards whose clocks are in dispute, either way.
     pub fn shards(&self) -> BTreeSet<ShardId> {
         let statuses = self.0.iter().map(|(_, status)| status);
-        let waits = |it: &Status| it.state == State::Stalled && Duration::from_nanos(it.lead_nanos.unsigned_abs()) > MAX_LEAD;
-        statuses.filter(|it| it.time_gap().is_some() || it.contradictor.is_some() || waits(it)).map(|it| it.shard).collect()
+        let waits = |it: &Status| {
+            it.state == State::Stalled && Duration::from_nanos(it.lead_nanos.unsigned_abs()) > MAX_LEAD
+        };
+        statuses
+            .filter(|it| it.time_gap().is_some() || it.contradictor.is_some() || waits(it))
+            .map(|it| it.shard)
+            .collect()
     }
 
     /// The latest time that [`accept`](Self::accept) would give a shard.
@@ -50,13 +55,17 @@ impl TimeGaps {
 
     /// Has the shards that are behind their wall clocks follow them, and waits until they have.
     pub fn accept(&self, cluster: &Cluster) -> anyhow::Result<()> {
-        let behind: BTreeSet<_> = self.0.iter().filter(|(_, it)| awaited_wall(it).is_some()).map(|(_, it)| it.shard).collect();
-        let told: NodeSet = self.0.iter().filter(|(_, it)| behind.contains(&it.shard)).map(|it| it.0).collect();
+        let behind: BTreeSet<_> =
+            self.0.iter().filter(|(_, it)| awaited_wall(it).is_some()).map(|(_, it)| it.shard).collect();
+        let told: NodeSet =
+            self.0.iter().filter(|(_, it)| behind.contains(&it.shard)).map(|it| it.0).collect();
         for (_, outcome) in survey(told, |process| admin::accept_time(cluster, process)) {
             outcome.context("not every process was told, so run this again if a shard still waits")?;
         }
         let began = Instant::now();
-        while let Some((_, waiting)) = Self::survey(cluster).0.iter().find(|(_, it)| awaited_wall(it).is_some()) {
+        while let Some((_, waiting)) =
+            Self::survey(cluster).0.iter().find(|(_, it)| awaited_wall(it).is_some())
+        {
             ensure!(
                 began.elapsed() < ACCEPTED_WITHIN,
                 "shard {} has not taken the time; see `clockwork status`, and run this again once it serves",

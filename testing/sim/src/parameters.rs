@@ -74,6 +74,8 @@ pub enum Profile {
     BadClock,
     /// A lone survivor loses the only other clock that agrees with its own. It runs only when it is named.
     SecondClock,
+    /// Wall clocks step and leap for about as long as the ledger waits. It runs only when it is named.
+    Leaps,
 }
 
 /// One run's cluster, traffic and faults.
@@ -305,6 +307,7 @@ impl Profile {
                 | Self::Starvation
                 | Self::BadClock
                 | Self::SecondClock
+                | Self::Leaps
         )
     }
 }
@@ -317,6 +320,12 @@ fn grid(rng: &mut RandomSource, profile: Profile, has_spares: bool) -> Grid {
         Profile::Splits => {
             return Grid {
                 routers: rng.pick(&[0, 0, 2]),
+                ..Grid::new(rng.pick(&[2, 2, 3]), rng.pick(&[1, 1, 2]))
+            };
+        }
+        Profile::Leaps => {
+            return Grid {
+                routers: rng.pick(&[0, 0, 1]),
                 ..Grid::new(rng.pick(&[2, 2, 3]), rng.pick(&[1, 1, 2]))
             };
         }

@@ -112,8 +112,10 @@ impl LedgerTime {
 
     /// Takes every machine's wall clock.
     pub fn note_walls(&mut self, now: Duration, walls: impl Iterator<Item = (u32, UnixTime)>) {
-        let wrong: BTreeSet<_> =
-            walls.filter(|&(_, wall)| lead(wall, now).abs() > SLACK_NANOS).map(|(machine, _)| machine).collect();
+        let wrong: BTreeSet<_> = walls
+            .filter(|&(_, wall)| lead(wall, now).abs() > SLACK_NANOS)
+            .map(|(machine, _)| machine)
+            .collect();
         self.wrong_for = (self.time_wrong(now), (wrong.len() > 1).then_some(now));
     }
 

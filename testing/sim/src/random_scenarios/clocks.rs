@@ -104,7 +104,13 @@ pub fn leaps(world: &mut World) -> Step {
         let seconds = world.rng.pick(&[0, 0, 1, 3, 8, 20, -1, -3, -8, -20, 3_600, 8 * 86_400, -3_600]);
         let (step, one) = (seconds * 1_000_000_000, NodeSet::only(world.any_node()));
         // No nodes stand for the voters.
-        for &nodes in world.rng.pick(&[&[one][..], &[machines], &[NodeSet::EMPTY], &[machines, NodeSet::EMPTY], &[machines, NodeSet::EMPTY]]) {
+        for &nodes in world.rng.pick(&[
+            &[one][..],
+            &[machines],
+            &[NodeSet::EMPTY],
+            &[machines, NodeSet::EMPTY],
+            &[machines, NodeSet::EMPTY],
+        ]) {
             world.step_wall_clocks(nodes, step);
         }
         match world.rng.pick(&[None, None, Some(one), Some(machines)]) {
@@ -120,7 +126,11 @@ pub fn leaps(world: &mut World) -> Step {
                 let began = world.now();
                 demand_every_shard_decides(world)?;
                 let waited = world.now() - began;
-                demand!(waited < world.parameters.slots(200), Progress, "a request waited {waited:?} for a wall clock");
+                demand!(
+                    waited < world.parameters.slots(200),
+                    Progress,
+                    "a request waited {waited:?} for a wall clock"
+                );
             }
         }
         for _ in 0..world.rng.pick(&[1, 2, 6]) {

@@ -104,6 +104,11 @@ fn a_lone_survivor_serves_only_while_it_hears_a_second_clock() {
 }
 
 #[test]
+fn no_step_or_leap_of_wall_clocks_stops_a_shard() {
+    demand_scenario_passes(Profile::Leaps, 0..24);
+}
+
+#[test]
 fn a_starved_node_does_not_make_its_peer_look_skewed() {
     // About one run in twenty shows it.
     demand_scenario_passes(Profile::Starvation, 0..60);

@@ -23,7 +23,8 @@ const JUMP: Duration = Duration::from_secs(4);
 const OUTAGE_SECONDS: u32 = 8;
 
 const NOT_EARLY: &str = "ledger time leads by at most twice as long as most clocks have been wrong";
-const NOT_LATE: &str = "with right clocks, a lag ends after half its size and a lead after one and a half times";
+const NOT_LATE: &str =
+    "with right clocks, a lag ends after half its size and a lead after one and a half times";
 const VOUCHED: &str = "an outage that most machines ran through makes nothing late";
 
 #[derive(Clone, Copy)]
@@ -113,7 +114,8 @@ impl State {
             age: Duration::ZERO,
             steady_for: self.machines[it].steadiness.steady_for(),
         };
-        let WallTime { time: wall, vouched, .. } = WallTime::by_machine(&[0, 1, 2].map(word)).expect("three are heard");
+        let WallTime { time: wall, vouched, .. } =
+            WallTime::by_machine(&[0, 1, 2].map(word)).expect("three are heard");
         let clocks = Clocks { wall, ran: self.ran, vouched, is_accepted: false };
         self.calendar = after(Some(self.calendar.0), self.slot_time, clocks);
     }
@@ -176,7 +178,9 @@ impl Model for Calendars {
         let mut next = state.clone();
         match step {
             Step::Serve => next.pass_a_second(),
-            Step::SetWallClocks(machines, error) => next.machines[..machines].iter_mut().for_each(|it| it.error = error),
+            Step::SetWallClocks(machines, error) => {
+                next.machines[..machines].iter_mut().for_each(|it| it.error = error)
+            }
             Step::Jump(machines) => {
                 for it in &mut next.machines[..machines] {
                     (it.monotonic, it.error) = (it.monotonic + JUMP, it.error + JUMP.as_secs() as i64);
@@ -197,7 +201,8 @@ impl Model for Calendars {
         next.log_an_entry();
         if step != Step::Serve {
             let are_right = next.machines.iter().all(|it| it.error == 0);
-            next.right_by = are_right.then(|| next.true_time + (next.lag() / 2).max(next.lead() * 3 / 2) + SECOND);
+            next.right_by =
+                are_right.then(|| next.true_time + (next.lag() / 2).max(next.lead() * 3 / 2) + SECOND);
             next.have_most_run &= step == Step::Outage(1);
             next.events += 1;
         }
@@ -208,11 +213,14 @@ impl Model for Calendars {
         vec![
             Property::always(NOT_EARLY, |_, state: &State| state.lead() <= 2 * state.wrong_for),
             Property::always(NOT_LATE, |_, state: &State| {
-                state.right_by.is_none_or(|it| state.true_time < it) || state.calendar.0.time == state.true_time
+                state.right_by.is_none_or(|it| state.true_time < it)
+                    || state.calendar.0.time == state.true_time
             }),
             Property::always(VOUCHED, |_, state: &State| !state.have_most_run || state.lag().is_zero()),
             Property::sometimes("a leap that is believed", |_, state: &State| state.lead() > JUMP),
-            Property::sometimes("an outage that is not", |_, state: &State| state.lag() >= SECOND * OUTAGE_SECONDS),
+            Property::sometimes("an outage that is not", |_, state: &State| {
+                state.lag() >= SECOND * OUTAGE_SECONDS
+            }),
         ]
     }
 }
