@@ -47,4 +47,21 @@ The hand-over lost its wait. Staging that showed one more false failure: a node 
 
 ## The cost
 
-It has yet to be measured.
+Release 0.4 (68c2bb2c) and d36ded78 ran in turn, four times each, on a virtual AMD EPYC with 32 cores and nothing else running. The figures are nanoseconds, in the order of the runs.
+
+    cargo build --release -p clockwork-ledger --example ledger_speed
+    target/release/examples/ledger_speed --millions 20 --slots 1500
+    target/release/examples/ledger_speed --millions 4 --slots 600 --with hold --with daily-cap --profile-bytes 100
+
+| | 0.4 | With the check |
+| --- | --- | --- |
+| A payment, even traffic | 160, 122, 186, 123 | 131, 159, 165, 130 |
+| Zipf | 135, 118, 166, 111 | 118, 128, 148, 117 |
+| One hot account | 111, 115, 140, 108 | 133, 131, 124, 117 |
+| A snapshot, for each account | 37, 30, 34, 30 | 32, 44, 34, 33 |
+| A payment under a daily cap, even traffic | 178, 288, 250, 191 | 175, 326, 292, 197 |
+| The same on one hot account | 149, 252, 161, 147 | 156, 283, 265, 170 |
+| A snapshot, with a hold, a cap and a profile each | 265, 364, 312, 238 | 245, 310, 262, 253 |
+
+The host's noise is larger than the change, and every median lies within the other's range or close to it. Going by the best runs, a payment costs 6 to 9 ns more, or about 6%, and a snapshot 2 to 3 ns more for each account.
+The rows' sum and the pages' CRC were not timed apart. Neither takes memory for each account or ID.
