@@ -59,14 +59,13 @@ impl Address {
     }
 
     /// Where to listen. A machine often knows its own name as a loopback address that others cannot reach, or
-    /// starts before its name is published, so a name other than `localhost` means every interface. Until the
-    /// name resolves, nothing tells whether peers will come by IPv4 or IPv6, so it then means both.
+    /// starts before its name is published, so a name other than `localhost` means every interface. For the
+    /// same reason it does not tell whether peers will come by IPv4 or IPv6, so it means both where the machine allows that.
     pub fn listen_on(&self) -> io::Result<SocketAddr> {
         if self.host == "localhost" || self.host.parse::<IpAddr>().is_ok() {
             return self.resolve();
         }
-        let is_ipv6 =
-            self.resolve().map_or_else(|_| net::host::has_dual_stack(), |address| address.is_ipv6());
+        let is_ipv6 = net::host::has_dual_stack() || self.resolve().is_ok_and(|address| address.is_ipv6());
         let any: IpAddr = if is_ipv6 { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
         Ok((any, self.port).into())
     }

@@ -54,9 +54,10 @@ fn ask_the_system(host: &str) -> io::Result<Vec<SocketAddr>> {
     (host, 0).to_socket_addrs().map(Vec::from_iter)
 }
 
-/// IPv4 comes first, so that every machine makes the same choice.
+/// An address to which this machine has a route comes first, and then IPv4, so that machines make the same choice if they can.
 fn choose(found: Vec<SocketAddr>) -> io::Result<SocketAddr> {
-    found.into_iter().min_by_key(SocketAddr::is_ipv6).ok_or_else(|| io::Error::other("it has no address"))
+    let rank = |it: &SocketAddr| (crate::host::route_mtu(*it).is_err(), it.is_ipv6());
+    found.into_iter().min_by_key(rank).ok_or_else(|| io::Error::other("it has no address"))
 }
 
 struct Names {

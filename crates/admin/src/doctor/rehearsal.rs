@@ -98,8 +98,12 @@ impl<'a> Rehearsal<'a> {
         loop {
             let arrival = self.socket.recv_from(&mut self.buffer);
             let now = self.start.elapsed();
+            // A socket for both kinds of address shows an IPv4 sender as an IPv6 one.
             if let Ok((bytes, from)) = arrival
-                && let Some(peer) = self.peers.iter_mut().find(|peer| peer.address == from)
+                && let Some(peer) = self
+                    .peers
+                    .iter_mut()
+                    .find(|peer| peer.address == SocketAddr::new(from.ip().to_canonical(), from.port()))
             {
                 peer.link.receive(now, &self.buffer[..bytes]);
             }

@@ -47,14 +47,23 @@ pub(super) struct Receipts {
     standing: Option<File>,
     /// Which half of the text has that one. The next goes in the other, so that a kill in between leaves it whole.
     half: u64,
+    has_warned: bool,
 }
 
 impl Receipts {
     /// The `folder` must be locked. That shows that whoever left a receipt for it has ended.
     pub fn of(folder: &File) -> io::Result<Self> {
         let (device, inode) = inode_of(folder)?;
-        let stamp_path = Path::new(MEMORY).join(format!("{PREFIX}{device:x}-{inode:x}"));
-        Ok(Self { text_path: stamp_path.with_extension("text"), stamp_path, standing: None, half: 0 })
+        // A user cannot remove what another has left, as when the voter was once started by hand as root.
+        let user = rustix::process::geteuid().as_raw();
+        let stamp_path = Path::new(MEMORY).join(format!("{PREFIX}{device:x}-{inode:x}-{user}"));
+        Ok(Self {
+            text_path: stamp_path.with_extension("text"),
+            stamp_path,
+            standing: None,
+            half: 0,
+            has_warned: false,
+        })
     }
 
     /// Uses up the last receipt. Returns the lives of which a log with this `digest` has forgotten nothing.
@@ -83,7 +92,11 @@ impl Receipts {
     pub fn leave(&mut self, digests: &[Digest], lives: &[Incarnation]) -> io::Result<()> {
         self.half = 1 - self.half;
         let new = self.make(digests, lives).inspect_err(|error| {
-            tracing::debug!("no receipt was left: {error}");
+            if !std::mem::replace(&mut self.has_warned, true) {
+                tracing::warn!(
+                    "no receipt was left in {MEMORY}, so a restart of this voter counts as a reboot: {error}"
+                );
+            }
             // A copy that was written over the old stamp would make it valid again.
             _ = fs::remove_file(&self.stamp_path);
         });
