@@ -52,8 +52,8 @@ impl<D: Disk> Folder<D> {
 
     /// The same for the version of a configuration.
     pub fn check_version(&self, found: Version) -> Result<(), StoreError> {
-        Versions::READABLE
-            .expect(found)
+        Versions::CURRENT
+            .expect(found.once_migrated())
             .map_err(|why| StoreError::WrongRelease { folder: self.describe(ROOT), why })
     }
 

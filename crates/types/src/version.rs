@@ -82,8 +82,6 @@ impl Versions {
     pub const CURRENT: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
     /// The previous release's.
     pub const PREVIOUS: Self = Self { oldest: Version::FIRST, newest: Version::PREVIOUS };
-    /// Those whose logs and configurations this release reads.
-    pub const READABLE: Self = Self { oldest: Version::FIRST, newest: Version::CURRENT };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {

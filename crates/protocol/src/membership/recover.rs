@@ -30,10 +30,10 @@ pub struct Testimony {
     pub stuck: Option<Stuck>,
     /// Whether it is a replica that can fetch entries which it lacks from a witness.
     pub is_behind_witness: bool,
-    /// The [host](types::Place::host) that it runs on. Release 0.3 does not say.
+    /// The [host](types::Place::host) that it runs on.
     #[serde(default)]
     pub host: Option<u32>,
-    /// The slot after which it can give others every entry. Nor does 0.3 say this.
+    /// The slot after which it can give others every entry.
     #[serde(default)]
     pub log_from: Option<Slot>,
     /// Those that have told it that they lack the entry after its last. Nothing else shows that a closed stretch is gone.
@@ -74,7 +74,6 @@ impl Testimony {
         };
         let may_fetch = match configuration.members.contains_key(&replica) {
             true => !self.has_other_folder(),
-            // Under release 0.3, which gives no `log_from`, only a listed replica does.
             false => configuration.retired.contains_key(&replica) || self.log_from.is_some(),
         };
         let witnesses = configuration.listed().witnesses().iter().filter_map(|it| all.get(&it));
@@ -215,7 +214,7 @@ pub struct Consent {
     pub epoch: Epoch,
     /// The log that the shard goes on from must reach this slot. Only later answers may be lost.
     pub keep_through: Slot,
-    /// Whether every member answered the operator, who then gave up only folders. Release 0.3 neither says nor heeds this.
+    /// Whether every member answered the operator, who then gave up only folders.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_members: bool,
 }

@@ -63,7 +63,7 @@ impl Node {
             format!("other settings ({:?})", configuration.settings)
         } else if names_a_stranger || (configuration.shard != self.shard() && !may_be_parents) {
             "other nodes".to_owned()
-        } else if let Err(why) = Versions::READABLE.expect(configuration.version) {
+        } else if let Err(why) = Versions::CURRENT.expect(configuration.version.once_migrated()) {
             return Err(Fatal::WrongRelease(why));
         } else if !configuration.is_plausible() {
             return Err(Fatal::ImplausibleConfiguration { epoch: configuration.epoch });

@@ -50,7 +50,7 @@ fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
     let genesis =
         Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), HashKey::new([7; 16]));
     let (epoch, version) = (genesis.epoch, types::Version(u16::MAX));
-    let too_old = types::WrongRelease::TooOld { speaks: types::Versions::READABLE, in_use: version };
+    let too_old = types::WrongRelease::TooOld { speaks: types::Versions::CURRENT, in_use: version };
     for (configuration, why) in [
         (
             Configuration { first_slot: Slot(u64::MAX - 1), ..genesis.clone() },

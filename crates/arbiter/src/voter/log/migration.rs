@@ -24,7 +24,8 @@ pub fn stored_version(folder: &Path) -> Result<Option<Version>, ArbiterError> {
 /// Gives the log of `voter` its [migrated](Version::once_migrated) version, in one write.
 pub fn migrate(cluster: &Cluster, voter: &VoterConfig) -> Result<(), ArbiterError> {
     let (folder, shards) = (&voter.data_dir, cluster.grid.shards.into());
-    let mut log = Log::open_any_of(Versions::READABLE, folder, cluster.id, VoterId(voter.number), shards)?;
+    let any = Versions { oldest: Version::FIRST, ..Versions::CURRENT };
+    let mut log = Log::open_any_of(any, folder, cluster.id, VoterId(voter.number), shards)?;
     let Some(mut state) = log.states.get(&Chain::Cluster).cloned() else { return Ok(()) };
     state.record.iter_mut().chain(state.accepted.as_mut().map(|(_, next)| next)).for_each(raise);
     log.append(vec![state]).map_err(|error| ArbiterError::Disk(folder.into(), error))
