@@ -22,6 +22,8 @@ pub enum Bug {
     BeginWithMostVoters,
     /// Rule V8: a voter is dropped once most have missed it, although another reaches it.
     MostVotersDropOne,
+    /// Rule U3: entries get the program's newest rules, whatever their epoch's version.
+    NewestRulesInEveryEpoch,
     /// Rule 23: a split is decided although a recruit's disk is short of the cut.
     SplitShortOfCut,
     /// Rule 24: an accepted loss goes on from a log that ends before a split.

@@ -63,10 +63,6 @@ pub struct Terms {
     pub ledger_time_lag: Duration,
     /// How far the clocks of the machines that wrote the histories may be from each other.
     pub clock_error: Duration,
-    /// Whether the history may begin before an upgrade from release 0.2 or 0.3 was finalized.
-    pub spans_an_upgrade: bool,
-    /// A slot after which every shard has the new rules, if one is known.
-    pub finalized_by_slot: Option<u64>,
 }
 
 impl Terms {
@@ -80,8 +76,6 @@ impl Terms {
             ledger_time_error: Duration::from_secs(5),
             ledger_time_lag: Duration::ZERO,
             clock_error: Duration::ZERO,
-            spans_an_upgrade: false,
-            finalized_by_slot: None,
         }
     }
 

@@ -465,10 +465,7 @@ fn a_clock_fault_excuses_nothing_within_a_shard_or_an_account() {
 }
 
 #[test]
-fn an_old_rule_passes_only_up_to_the_slot_by_which_the_upgrade_was_finalized() {
+fn a_verification_that_is_approved_with_nothing_available_is_caught() {
     let history = [authorize(1, 100).ok(1, 0), instruction(Kind::VERIFY, 2, 0, 0).ok(2, 0)];
-    let passes = |finalized_by_slot| {
-        check(&history, &Terms { spans_an_upgrade: true, finalized_by_slot, ..terms() }).unwrap().is_clean()
-    };
-    assert_eq!([None, Some(history[1].slot), Some(history[1].slot - 1)].map(passes), [true, true, false]);
+    assert!(!check(&history, &terms()).unwrap().is_clean());
 }

@@ -274,7 +274,11 @@ impl OpenEpoch {
             let has_closed = slot <= self.closed || cx.is_witness();
             assert!(has_closed, "a slot is logged only once this member has closed it too (Rule 1)");
             let entry = Entry::under(
-                configuration.version.rules(),
+                if Bug::NewestRulesInEveryEpoch.is_planted() {
+                    types::RulesVersion::CURRENT
+                } else {
+                    configuration.version.rules()
+                },
                 log.end().digest,
                 configuration.epoch,
                 slot,

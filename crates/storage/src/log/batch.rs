@@ -105,6 +105,11 @@ impl Batch {
         self.place.end - self.place.start
     }
 
+    /// Those that it adds to the log.
+    pub fn entries(&self) -> &[Entry] {
+        &self.contents.entries
+    }
+
     /// Which of the log's [lanes](crate::Log::LANES) writes it. No other batch in flight has the same.
     pub fn lane(&self) -> usize {
         self.lane

@@ -24,13 +24,6 @@ impl Book {
         Self { now_millis: 0, contents: Contents::new(balance, terms) }
     }
 
-    /// Itself, and the same after an upgrade that may have been finalized just now. If that `must_be`, only the second.
-    pub fn and_finalized(self, must_be: bool) -> impl Iterator<Item = Self> {
-        let mut finalized = self.contents.is_unfinalized.then(|| self.clone());
-        finalized.iter_mut().for_each(|book| book.contents.is_unfinalized = false);
-        finalized.into_iter().chain([self]).filter(move |book| !(must_be && book.contents.is_unfinalized))
-    }
-
     /// The start of each span of time, up to `latest`, in which `record` would find the book otherwise.
     pub fn moments(&self, record: &Record, earliest: u64, latest: u64) -> Vec<u64> {
         let first = earliest.max(self.now_millis);

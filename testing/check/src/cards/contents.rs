@@ -15,8 +15,6 @@ type Decided = Result<i128, Outcome>;
 
 #[derive(Clone, Default, PartialEq, Eq)]
 pub struct Contents {
-    /// Until an upgrade is finalized, a verification meets no cap and needs no funds, and a reversed capture counts as captured.
-    pub is_unfinalized: bool,
     posted: i128,
     limit: i128,
     currency: Option<u64>,
@@ -70,12 +68,7 @@ pub fn expiry(placing: &Record) -> u64 {
 
 impl Contents {
     pub fn new(balance: i64, terms: &Terms) -> Self {
-        Self {
-            posted: balance.into(),
-            limit: terms.limit.into(),
-            is_unfinalized: terms.spans_an_upgrade,
-            ..Self::default()
-        }
+        Self { posted: balance.into(), limit: terms.limit.into(), ..Self::default() }
     }
 
     fn held(&self) -> i128 {
@@ -146,7 +139,6 @@ impl Contents {
             Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO => {
                 self.approve(record, 0).inspect(|approved| self.posted -= approved)
             }
-            Kind::VERIFY if self.is_unfinalized => self.check_may_pay(record).map(|()| 0),
             Kind::VERIFY => self.clone().approve(&Record { amount: 1, ..*record }, 0).map(|_| 0),
             Kind::CREDIT => self.add(amount).map(|()| 0),
             Kind::POST | Kind::POST_PART => self.post(record),
@@ -362,7 +354,6 @@ impl Contents {
                 self.add(excess)?;
                 self.count(if frees_cap { -excess } else { 0 });
                 let named = match kind {
-                    _ if self.is_unfinalized => None,
                     Kind::CAPTURE => Some(original.hold()),
                     Kind::POST | Kind::POST_PART => original.hold_if_any(),
                     _ => None,

@@ -77,10 +77,7 @@ impl<'a> Cards<'a> {
         let latest = step.placed.answered_ns / 1_000_000 + error.as_millis() as u64 + 1;
         let got = Expected { outcome: record.outcome, balance: record.balance.into(), moved: record.moved };
         let mut misses = Vec::new();
-        let is_finalized = self.terms.finalized_by_slot.is_some_and(|slot| record.slot > slot);
-        for mut book in
-            std::mem::take(&mut self.books).into_iter().flat_map(|it| it.and_finalized(is_finalized))
-        {
+        for mut book in std::mem::take(&mut self.books) {
             for moment in book.moments(record, earliest, latest) {
                 book.pass_time(moment);
                 let mut after = book.clone();

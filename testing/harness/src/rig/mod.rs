@@ -68,8 +68,6 @@ pub struct Harness {
     binary: PathBuf,
     /// The old and the new, which the operator uses. They differ only in an upgrade.
     releases: [std::path::PathBuf; 2],
-    /// A slot after which every shard has the new release's rules.
-    pub(crate) finalized_by_slot: Option<u64>,
     folder: PathBuf,
     timeout: Duration,
     interrupt: Arc<AtomicBool>,
@@ -111,7 +109,6 @@ impl Harness {
             temporary: None,
             binary: binary.into(),
             releases: [binary; 2].map(Into::into),
-            finalized_by_slot: None,
             folder: folder.into(),
             timeout: TIMEOUT,
             interrupt: Arc::default(),

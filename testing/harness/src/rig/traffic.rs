@@ -199,12 +199,7 @@ impl Harness {
         let files = self.history_files()?;
         let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
 
-        let terms = Terms {
-            retry_window: self.retry_window(),
-            spans_an_upgrade: self.releases[0] != self.releases[1],
-            finalized_by_slot: self.finalized_by_slot,
-            ..self.workload.accounts.terms()
-        };
+        let terms = Terms { retry_window: self.retry_window(), ..self.workload.accounts.terms() };
 
         let skew_bound = Duration::from_micros(self.cluster().tuning.skew_bound_micros.into());
         let faults = self.clock_errors.beyond(skew_bound);

@@ -55,6 +55,7 @@ impl World {
             return Ok(());
         }
         self.say_of_member(Trace::Jobs, member, format_args!("runs {}", Brief(&job)));
+        self.check_job_of_old_release(pid.node, &job)?;
         if matches!(*job, Job::Publish { .. } | Job::StorePart { .. }) {
             self.check_backlog(member)?;
         }

@@ -7,9 +7,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use protocol::datagram::Header;
-use types::{
-    Admission, Configuration, Epoch, NodeId, NodeSet, ShardId, Slot, Version, VersionState, Versions,
-};
+use storage::Job;
+use types::{Admission, Configuration, NodeId, NodeSet, ShardSet, Version, VersionState, Versions};
 
 use super::host::Pid;
 use super::nemesis::Move;
@@ -31,15 +30,15 @@ pub struct Upgrade {
     old: BTreeMap<NodeId, Admission>,
     /// The record that `upgrade --finalize` has read, whom it has yet to ask, and whether all so far can follow.
     survey: Option<(VersionState, NodeSet, bool)>,
-    /// The last slot under the old version and the first epoch under the new, for each shard that has left it.
-    cuts: BTreeMap<ShardId, (Slot, Epoch)>,
+    /// The shards that have left the old version.
+    risen: ShardSet,
 }
 
 impl Upgrade {
     pub fn new(first: Version) -> Self {
-        let (installed, marked, old, cuts) = Default::default();
+        let (installed, marked, old, risen) = Default::default();
         let old_speaks = Versions { newest: first, ..Versions::PREVIOUS };
-        Self { old_speaks, record: VersionState::first(first), installed, marked, old, survey: None, cuts }
+        Self { old_speaks, record: VersionState::first(first), installed, marked, old, survey: None, risen }
     }
 }
 
@@ -60,7 +59,7 @@ impl World {
             self.upgrade.record = next;
         }
         self.demand("every shard uses the new version", |it| {
-            it.upgrade.cuts.len() == usize::from(it.grid().shards)
+            it.upgrade.risen == it.grid().first_shards().collect()
         })
     }
 
@@ -140,7 +139,7 @@ impl World {
     pub(super) fn check_version(&mut self, old: &Configuration) -> Step {
         let (new, unmarked) =
             (self.configuration(old.shard), self.roles(old.shard).members() - self.upgrade.marked);
-        let (epoch, version, cut) = (new.epoch, new.version, new.last_cut().slot);
+        let (epoch, version) = (new.epoch, new.version);
         demand!(version >= old.version, Membership, "epoch {epoch} goes back to version {version}");
         if self.is_upgraded && version == Version::CURRENT {
             demand!(
@@ -148,33 +147,21 @@ impl World {
                 Membership,
                 "epoch {epoch} has version {version}, but {unmarked:?} could go back"
             );
-            self.upgrade.cuts.entry(old.shard).or_insert((cut, epoch));
-            if self.upgrade.cuts.len() == usize::from(self.grid().shards) {
-                self.checker.terms.finalized_by_slot = self.upgrade.cuts.values().map(|(cut, _)| cut.0).max();
-            }
+            self.upgrade.risen = self.upgrade.risen.with(old.shard);
         }
         Ok(())
     }
 
-    /// No old program has logged an entry under the new rules. What it has past the cut from an earlier epoch is under the old ones.
-    pub(super) fn check_old_releases(&self) -> Step {
-        for &node in self.upgrade.old.keys().filter(|_| !self.upgrade.cuts.is_empty()) {
-            // A stretch has no entry that a cut has dropped.
-            let has_logged_past = |cut: Slot| {
-                let synced = self.node(node).and_then(|it| self.synced_stretches(it.member()));
-                synced.is_some_and(|(stretch, _)| stretch.end > cut)
-            };
-            let is_past = |it: protocol::Status| {
-                self.upgrade.cuts.get(&it.shard).is_some_and(|&(cut, first)| {
-                    it.durable.slot > cut && (it.epoch >= first || has_logged_past(cut))
-                })
-            };
-            demand!(
-                !self.status(node).is_some_and(is_past),
-                Membership,
-                "{node:?} has entries that its release cannot decide"
-            );
-        }
+    /// An old program writes no entry whose rules it lacks, and installs no state of a version that it does not speak.
+    pub(super) fn check_job_of_old_release(&self, node: NodeId, job: &Job) -> Step {
+        let newest = self.upgrade.old_speaks.newest;
+        let is_known = match job {
+            _ if !self.upgrade.old.contains_key(&node) => true,
+            Job::Append(batch) => batch.entries().iter().all(|it| it.rules <= newest.rules()),
+            Job::Install { configuration, .. } => configuration.version <= newest,
+            _ => true,
+        };
+        demand!(is_known, Membership, "{node:?} writes what its release cannot decide");
         Ok(())
     }
 }

@@ -234,6 +234,12 @@ fn rule_17_a_cold_start_without_the_witness_is_caught() {
 }
 
 #[test]
+fn rule_u3_new_rules_in_an_old_epoch_are_caught() {
+    let upgrades = (0..MOST_SEEDS).map(|index| Run::new(3 * index + 1, Some(Profile::Storm)));
+    demand_caught_among(upgrades, Bug::NewestRulesInEveryEpoch, &[Check::Membership]);
+}
+
+#[test]
 fn rule_18_retiring_nobody_is_caught() {
     demand_caught_with_spares(Bug::RetireNobody, Profile::Destruction, &[Check::Copies]);
 }

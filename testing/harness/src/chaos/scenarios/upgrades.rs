@@ -119,7 +119,6 @@ fn finalize(harness: &mut Harness) -> Result<()> {
     for shard in harness.cluster().grid.first_shards() {
         let configuration =
             harness.wait_for("the configuration is read", |it| Ok(it.configuration_of(shard)))?;
-        harness.finalized_by_slot = harness.finalized_by_slot.max(Some(configuration.last_cut().slot.0));
         let version = configuration.version;
         ensure!(version == Version::CURRENT, "shard {} uses version {version}", shard.0);
     }
