@@ -13,7 +13,7 @@ use client::{
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
 use pyo3::types::PyTuple;
-use types::{EncodedAnnotations, Event, Malformed};
+use types::{EncodedAnnotations, Event, Malformed, UpgradeState};
 
 use crate::ConnectError;
 use crate::pending::{Pending, lock};
@@ -180,6 +180,7 @@ fn call(
         "block_card" => client.block_card(CardId(argument!(0)), id),
         "unblock_card" => client.unblock_card(CardId(argument!(0)), id),
         "read_card" => client.read_card(CardId(argument!(0))),
+        "read_upgrade_state" => client.send(UpgradeState::request(CardId(argument!(0)), &mut [0; _])),
         "open" => client.open(account, id, argument!(0), argument!(1), argument!(2)),
         "write_profile" => client.write_profile(account, id, argument!(0)),
         "freeze" => client.freeze(account, id),

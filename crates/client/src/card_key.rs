@@ -10,17 +10,17 @@
 //! fingerprint of each key in use, and a file must have all of those before it may call a card unknown. A fingerprint is
 //! stored as the link of a card with a fixed ID, since a link is written once and is part of every backup.
 //!
-//! Release 0.1 left no fingerprint of its cards' key. So a migration leaves a mark instead, and the first fingerprint must then be
-//! that of a file which has found a card.
+//! Release 0.1 left no fingerprint of its cards' key. So unless a ledger without one is known to have no such cards, its first
+//! fingerprint must be that of a file which has found a card.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fmt, fs, io};
 
 use aws_lc_rs::hmac;
-use types::{AccountId, CardId, LinkedCard, Outcome};
+use types::{AccountId, CardId, LinkedCard, Outcome, UpgradeState};
 
-use crate::{Client, Reply};
+use crate::{Client, Decision, Reply};
 
 const KEY_BYTES: usize = 32;
 /// Finding a card takes a read for each.
@@ -45,7 +45,7 @@ pub enum KeyFit {
     Outdated,
     /// The file has none of the ledger's keys.
     Wrong,
-    /// The ledger has cards from release 0.1, and no fingerprint. Only a card that the file finds can show that it is right.
+    /// The ledger may have cards from release 0.1, and no fingerprint. Only a card that the file finds can show that it is right.
     Unproven,
 }
 
@@ -93,10 +93,11 @@ impl CardKey {
     /// What to do about [`Outcome::WRONG_CARD_KEY`].
     pub const ADVICE: &str = "this file lacks a key under which the cluster's cards are linked; use the current \
                               copy of the cluster's card key, and change it only with `clockwork card change-key`. \
-                              After a migration from 0.1, first prove the key with `clockwork card link` of a \
-                              card that is linked already";
+                              If the cluster comes from release 0.1 or its upgrade is not finalized, first \
+                              prove the key with `clockwork card link` of a card that is linked already, or \
+                              if it has no cards run `clockwork card trust-key`";
 
-    /// The card that a migration links and blocks if there are others. An operator can unblock it, to do without a proof.
+    /// The card that a migration links, and blocks if there are others. Releases before 0.4 left no such mark.
     #[doc(hidden)]
     pub const DEMAND_FOR_PROOF: CardId = CardId(FIRST_FINGERPRINT - 1);
 
@@ -258,11 +259,15 @@ impl fmt::Debug for CardKey {
     }
 }
 
-/// A ledger with a fingerprint is not asked.
+/// A ledger with a fingerprint is not asked. One without a migration's mark must say that it was never migrated.
 async fn awaits_proof(known: &[AccountId], client: &Client) -> Result<bool, Outcome> {
-    let mark = known.is_empty().then_some(CardKey::DEMAND_FOR_PROOF);
-    let reads = read_all(mark.into_iter(), |card| client.read_card(card)).await?;
-    Ok(reads.iter().any(|found| found.link.is_some_and(|link| link.is_blocked)))
+    if !known.is_empty() {
+        return Ok(false);
+    }
+    let read = client.send(UpgradeState::request(CardKey::DEMAND_FOR_PROOF, &mut [0; _]));
+    let decision = decided(read.await)?;
+    let may_be_migrated = UpgradeState::from_balance(decision.balance) != UpgradeState::NeverMigrated;
+    Ok(decision.card().map_or(may_be_migrated, |mark| mark.is_blocked))
 }
 
 /// Whoever had the lock before may have put another file in its place.
@@ -288,20 +293,25 @@ fn fingerprint_card(index: usize) -> CardId {
     CardId(FIRST_FINGERPRINT + index as u128)
 }
 
-/// Sends all the reads at once. A read has no effect, so one without an answer is not in doubt.
+/// Sends all the reads at once.
 async fn read_all<R: Future<Output = Reply>>(
     cards: impl Iterator<Item = CardId>,
     read: impl Fn(CardId) -> R,
 ) -> Result<Vec<FoundCard>, Outcome> {
     let mut found = Vec::new();
     for (id, reply) in Vec::from_iter(cards.map(|card| (card, read(card)))) {
-        match reply.await {
-            Reply::Decided(decision) => found.push(FoundCard { id, link: decision.card() }),
-            Reply::Refused(refusal) => return Err(refusal),
-            Reply::Unknown => return Err(Outcome::UNAVAILABLE),
-        }
+        found.push(FoundCard { id, link: decided(reply.await)?.card() });
     }
     Ok(found)
+}
+
+/// A read has no effect, so one without an answer is not in doubt.
+fn decided(read: Reply) -> Result<Decision, Outcome> {
+    match read {
+        Reply::Decided(decision) => Ok(decision),
+        Reply::Refused(refusal) => Err(refusal),
+        Reply::Unknown => Err(Outcome::UNAVAILABLE),
+    }
 }
 
 #[cfg(test)]

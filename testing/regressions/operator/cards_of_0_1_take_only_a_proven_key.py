@@ -3,7 +3,7 @@
 Steps: release 0.1 clears a file, which leaves notes that are stored as cards, some with the numbers of real accounts. It is backed up
 before and after a card is linked and blocked. The cluster is migrated, and both backups are restored to more shards.
 Expected: without the card, a new key links. With it, the commands, Python and an edge refuse a wrong key, and the right one serves.
-Linking that card again proves the key, and so does an edge that finds it. Unblocking the mark does without a proof.
+Linking that card again proves the key, and so does an edge that finds it. `card trust-key` does without a proof, and so does unblocking the mark.
 Came: every key was taken.
 """
 
@@ -121,6 +121,9 @@ expect("a proof from Python", [again, link(FRESH, "right")], ["card_exists", "ok
 c = restored("with", 7200)
 c.cli("card", "unblock", "--card", MARK, "--deadline-ms", 20000)
 expect("a link without the mark", link(FRESH, "right"), "ok")
+c = restored("with", 7500)
+codes = [c.cli("card", "trust-key", "--card-key", f"{top}/{name}.key").returncode for name in ("right", "wrong")]
+expect("two keys on trust", [*codes, link(FRESH, "wrong"), link(FRESH, "right")], [0, 1, REFUSED, "ok"])
 c = restored("without", 7300)
 expect("a new key where there were no cards", link(FRESH, "wrong"), "ok")
 verdict(wrong, "; ".join(wrong) or "held")

@@ -8,6 +8,7 @@ The control first links that card again with the right key, which gives the ledg
 
 import subprocess
 
+import clockwork
 from _common import CONTROL, small, verdict
 from lib import give_up, new_id
 from stored import migrate, old_program, stored
@@ -35,9 +36,23 @@ def recipe(old):
 
 
 c, _ = stored("0.1", recipe, small, name=f"cards_migrated_by_{MIGRATOR}" if MIGRATOR else "", spares=1, crash_after=1000)
-migrate(c, *([] if MIGRATOR else ["--currency", 978])).up(0).ask(3, 0, 1)
+if FINALIZER := globals().get("FINALIZER"):
+    program, c.bin = c.bin, FINALIZER
+    c.up(0).cli("upgrade", "--finalize", check=True)
+    c.kill_all()
+    c.bin = program
+else:
+    migrate(c, *([] if MIGRATOR else ["--currency", 978]))
+c.up(0).ask(3, 0, 1)
 if CONTROL and "card_exists" not in card(c, "right", "link", "--account", "1").stdout:
     give_up("the right key did not find the card")
+with clockwork.Client.connect(clockwork.Endpoints.from_cluster_file(c.file, holder="issuer"), clockwork.Options(timeout=20)) as client:
+    try:
+        client.link_card(clockwork.CardKey(c.dir + "/wrong.key").card_id(BLOCKED), clockwork.new_id(), 1)
+        verdict(True, "Python has linked the card with a wrong key")
+    except clockwork.Refused as refusal:
+        if refusal.outcome != clockwork.Outcome.WRONG_CARD_KEY:
+            raise
 linked = card(c, "wrong", "link", "--account", "1").returncode
 card(c, "wrong", "show")
 is_known = "is blocked" in card(c, "right", "show").stdout

@@ -24,6 +24,8 @@ Rounds = Generator[Sequence["Call"], Sequence[Decision | Undecided], _T]
 _KEY_BYTES = 32
 _FIRST_FINGERPRINT = 0x63617264_206B6579_C10CC4AD_4E9F1A00
 _DEMAND_FOR_PROOF = _FIRST_FINGERPRINT - 1
+# As `UpgradeState` in the Rust client.
+_NEVER_MIGRATED = 2
 
 
 class CardKey:
@@ -116,9 +118,10 @@ class CardSearch:
         return decision
 
     def _check_proof(self, method: str, id: UUID | None) -> Rounds[None]:
-        """For a ledger without a fingerprint. If it has cards from release 0.1, the file must find this one."""
-        mark, *reads = _without_effect(method, id, (yield _reads_of([_DEMAND_FOR_PROOF, *map(int.from_bytes, self._ids)])))
-        if mark.card and mark.card.blocked and not _accounts(reads):
+        """For a ledger without a fingerprint. If it may have cards from release 0.1, the file must find this one."""
+        ask_for_mark: Call = ("read_upgrade_state", 0, None, (_DEMAND_FOR_PROOF,))
+        mark, *reads = _without_effect(method, id, (yield [ask_for_mark, *_reads_of(map(int.from_bytes, self._ids))]))
+        if (mark.card.blocked if mark.card else mark.balance != _NEVER_MIGRATED) and not _accounts(reads):
             raise Refused(method, id, Outcome.WRONG_CARD_KEY)
 
     def _among(self, reads: Sequence[Decision]) -> Decision:

@@ -117,8 +117,8 @@ impl Backup {
             Contents::Current(manifest) => return Ok(files.replay(manifest, Slot::NEVER)?.0),
             Contents::Old(old) => old,
         };
-        let demands_proof = self.summary.shard_map.shard_for(CardKey::DEMAND_FOR_PROOF.key()) == shard
-            && self.has_cards(old)?;
+        let has_mark = self.summary.shard_map.shard_for(CardKey::DEMAND_FOR_PROOF.key()) == shard;
+        let demands_proof = has_mark.then(|| self.has_cards(old)).transpose()?;
         let (old, _) = old.replay(shard.0, &files, Slot::NEVER.0)?;
         // Its own budgets are not to decide whether it fits, as today's records may be larger. Those of the new cluster will.
         let (mut settings, Summary { next_hash_key: hash_key, time, .. }) =

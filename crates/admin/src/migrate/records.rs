@@ -20,8 +20,8 @@ pub(crate) struct Terms<'a> {
     pub currency: Option<Currency>,
     /// When the old rules ended on the last of all shards. A restore may put any two shards' accounts together.
     pub upgraded: UnixTime,
-    /// Whether it gets [`CardKey::DEMAND_FOR_PROOF`].
-    pub demands_proof: bool,
+    /// Whether the cluster has cards, for the shard that gets [`CardKey::DEMAND_FOR_PROOF`].
+    pub demands_proof: Option<bool>,
 }
 
 /// A ledger with all that `old` has, which is at ledger time `time`.
@@ -48,8 +48,8 @@ pub(crate) fn ledger(
 fn fill(builder: &mut Builder, old: &legacy::Ledger, terms: &Terms) -> Result<(), Misfit> {
     old.accounts().try_for_each(|it| builder.add_account(account(it, terms.currency)))?;
     old.cards().try_for_each(|it| builder.add_card(CardId(it.id), AccountId(it.account), it.is_blocked))?;
-    if terms.demands_proof {
-        builder.add_card(CardKey::DEMAND_FOR_PROOF, AccountId(0), true)?;
+    if let Some(is_blocked) = terms.demands_proof {
+        builder.add_card(CardKey::DEMAND_FOR_PROOF, AccountId(0), is_blocked)?;
     }
     old.remembered().try_for_each(|it| builder.add_answer(answer(it)))
 }

@@ -175,7 +175,7 @@ impl<D: Disk> Shard<'_, Replicas<D>> {
         }
 
         let (settings, hash_key) = (&configuration.settings, configuration.hash_key);
-        let (memory, demands_proof) = (&Memory::default(), has_cards && self.may_demand_proof());
+        let (memory, demands_proof) = (&Memory::default(), self.may_demand_proof().then_some(has_cards));
         let terms = Terms { shard: self.id, settings, hash_key, memory, currency, upgraded, demands_proof };
         let time = self.cut_time();
         let mut ledger =

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use admin::exceptions::UnknownCards;
 use admin::link::register_key;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use archive::{Archive, Place};
 use client::{CardKey, Client, KeyFit, Options, Reply, wait_for};
 use config::Cluster;
@@ -34,6 +34,13 @@ pub enum Command {
     },
     /// Add a new key to the cluster's key file. Cards keep their links and blocks, and new ones are linked under the new key
     ChangeKey {
+        #[command(flatten)]
+        cluster: ClusterFile,
+        #[command(flatten)]
+        key: KeyFile,
+    },
+    /// Have a ledger that waits for a proof of its card key take this key without one. With a wrong key, blocked cards can be linked again
+    TrustKey {
         #[command(flatten)]
         cluster: ClusterFile,
         #[command(flatten)]
@@ -98,6 +105,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::ChangeKey { cluster, key } => change_key(&cluster.load()?, key),
+        Command::TrustKey { cluster, key } => trust_key(&cluster.load()?, key),
         Command::Link { account, change } => {
             change.named.send(&change.retry, CardRequest::Link(AccountId(*account)))
         }
@@ -139,6 +147,19 @@ fn change_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
          Until a host has it, its edge serves the cards that were linked before, and refuses any other.",
         path.display()
     );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn trust_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
+    let path = file.path(cluster)?;
+    let key = read_key(path, CardKey::load)?;
+    match wait_for(key.register_proven(&connect_for_a_file(cluster)?)) {
+        Ok(()) => say!("The ledger knows the key in {}, and refuses any other.", path.display()),
+        Err(Outcome::WRONG_CARD_KEY) => {
+            bail!("the ledger has another key already; use the cluster's current copy")
+        }
+        Err(refusal) => bail!("the cluster said `{refusal}`; run this again"),
+    }
     Ok(ExitCode::SUCCESS)
 }
 
