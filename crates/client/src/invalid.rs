@@ -8,15 +8,12 @@ pub const REFERENCE_RULE: &str = "a retrieval number is up to 12 printable ASCII
 
 /// Why a request that was refused as `invalid` was so, and what to do about it.
 pub fn why_invalid(request: &Request<'_>) -> String {
-    let Some((request, annotations)) = request.split() else { return REFERENCE_RULE.into() };
+    let Some((request, _)) = request.split() else { return REFERENCE_RULE.into() };
     let amount = request.amount.cast_signed();
     let limit = request.payload.first_chunk().map(|&limit| i64::from_le_bytes(limit));
     match (request.kind, limit) {
-        (Kind::EVENT, _) if request.id.if_given().is_none() => "an ID that begins with 48 zero bits names no purchase".into(),
-        _ if request.is_valid_under(RulesVersion::CURRENT) && annotations.has_description() => {
-            "the time in its ID is over 60 s ahead of the ledger's, or it has a card or a merchant's name, which need \
-             `clockwork upgrade --finalize`"
-                .into()
+        (Kind::EVENT, _) if request.id.if_given().is_none() => {
+            "an ID that begins with 48 zero bits names no purchase".into()
         }
         _ if request.is_valid_under(RulesVersion::CURRENT) => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()

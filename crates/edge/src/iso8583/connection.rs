@@ -100,16 +100,14 @@ async fn read_requests(
     Ok(())
 }
 
-/// Until an upgrade is finalized, the ledger takes no least part, and so may approve less than the merchant's minor unit.
+/// Release 0.3 took no least part. So the repeat of a message that it decided may get less than the merchant's minor unit.
 async fn decide(mut task: Task, draft: &Draft, caller: &Caller) -> Ending {
-    let mut ending = perform(&task, caller).await;
-    if task.annotations.get().least_part > 0 {
-        task.annotations = EncodedAnnotations::new(&Annotations { least_part: 0, ..task.annotations.get() });
-        if ending.reply.outcome() == Outcome::INVALID {
-            ending = perform(&task, caller).await;
-        }
+    let ending = perform(&task, caller).await;
+    if !draft.approves_nothing(&ending) {
+        return ending;
     }
-    if draft.approves_nothing(&ending) { decline_after_all(task, caller).await } else { ending }
+    task.annotations = EncodedAnnotations::new(&Annotations { least_part: 0, ..task.annotations.get() });
+    decline_after_all(task, caller).await
 }
 
 /// Finds the card's account, and makes the task's request on it.
