@@ -125,8 +125,8 @@ pub enum WrongRelease {
     )]
     TooOld { speaks: Versions, in_use: Version },
     #[error(
-        "the cluster uses version {in_use}, but this program speaks only {speaks}; first run `clockwork upgrade --finalize` \
-         with release 0.4 on every host, or else stop the whole cluster and run `clockwork migrate`"
+        "the cluster uses version {in_use}, but this program speaks only {speaks}; first put release 0.4 on every host and \
+         run its `clockwork upgrade --finalize`, or else stop the whole cluster and run `clockwork migrate`"
     )]
     TooNew { speaks: Versions, in_use: Version },
     #[error(

@@ -188,9 +188,10 @@ pub struct Report {
 }
 
 impl Report {
-    /// The version in use, as far as the voters and the configuration show it.
+    /// The version in use, as far as the voters and the configuration show it. One from before a migration shows nothing.
     pub fn version_in_use(&self) -> Option<Version> {
-        self.versions.map(|it| it.version_in_use).max(self.configuration.as_ref().map(|it| it.version))
+        let of_shard = self.configuration.as_ref().map(|it| it.version).filter(|&it| it >= Version::OLDEST);
+        self.versions.map(|it| it.version_in_use).max(of_shard)
     }
 }
 
