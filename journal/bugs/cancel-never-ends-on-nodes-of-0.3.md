@@ -11,6 +11,6 @@ Severity: operating. Status: fixed. Date: 2027-01-09.
 **Fix.** If every member runs an older release, and still serves in an epoch that prepares no split, that has to do. A member that had taken an order to begin
 would have sealed.
 
-**Tests.** `upgrading/cancel_never_ends_on_nodes_of_0_3.py`.
+**Tests.** `upgrading/cancel_never_ends_on_nodes_of_the_previous_release.py`. The fix went when this release [stopped serving beside 0.3](../decisions/one-previous-release.md).
 
 **Cost.** On nodes of 0.3, an order that is still on its way to a member can outlive `--cancel`, as it could before. Only the upgrade closes that.

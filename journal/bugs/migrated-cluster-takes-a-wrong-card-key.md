@@ -1,6 +1,6 @@
 # A migrated cluster takes a wrong card key
 
-Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** [The decision](../decisions/card-key.md#what-is-left) named it. An independent review staged it on real processes.
 
@@ -28,6 +28,10 @@ The tests of `migrate` look for the mark, also after a kill at each step.
 **Cost.** `migrate` and the restore of a 0.1 backup replay each shard once more, or until they have seen a million cards, and keep 8 bytes for each account meanwhile. That was not timed. A ledger without a fingerprint
 takes one more read to link a card or call one unknown. With only gateways' edges, an unknown card gets `91` in place of `14` until an operator proves the key.
 
-**What remains.** A cluster that release 0.2 or 0.3 has migrated has no mark, and no request tells whether a running ledger has cards. The changelog has the step that closes the gap, and
-`operator/cluster_migrated_by_0_3_takes_a_wrong_card_key.py` is expected to fail. Clients of 0.3 do not read the mark. A key that was given up under 0.1 still finds its old links, and so passes for proven.
+**The second fix (2027-01-10).** A cluster that release 0.2 or 0.3 had migrated has no mark, so release 0.4 still took any key there. But those releases did store the time of the migration in each ledger.
+A shard now says whether it has one, in its answer to the read of the mark. Without a mark or a fingerprint, only a shard that says "never migrated" takes any key, and an unfinalized shard says nothing.
+We kept the search for cards, which the design would have deleted: it now leaves an unblocked mark where it finds none, so such a cluster needs no extra step. `card trust-key` does without a proof.
+`operator/cluster_migrated_by_0_3_takes_a_wrong_card_key.py` and `operator/unfinalized_cluster_from_0_1_takes_a_wrong_card_key.py` failed before, and now also try Python.
+
+**What remains.** Clients of 0.4 read only the mark. Clients of 0.3 do not read the mark. A key that was given up under 0.1 still finds its old links, and so passes for proven.
 An edge starts with a wrong key while there is no fingerprint, though it serves no card. With both keys' lines in one file, the older cards are found again.

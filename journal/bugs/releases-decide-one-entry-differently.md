@@ -30,5 +30,5 @@ The card and the merchant's name stay valid from rules 8 on, as logs may have th
 **Cost.** A router allocates and encodes once for each request that has annotations. Finalizing can take 2 s longer. A plain authorization pays nothing.
 
 **Test.** `testing/released-rules` has 1,304 entries, with the results of ledgers built from 4366ac31 and 33a85660. The two differ on just these two kinds of request, so the corpus showed no third.
-`crates/ledger/tests/released_rules.rs` replays it, and the tests of `rules.rs` cover admission. On real processes: `clients/going_back_to_0_2_loses_an_approved_payment.py`,
+`crates/ledger/tests/released_rules.rs` replays it, and the tests of `rules.rs` cover admission. On real processes: `clients/going_back_loses_an_approved_payment.py`,
 `clients/one_request_makes_old_and_new_replicas_disagree.py` and `review/refused_payment_is_debited_by_an_upgrade.py` in `testing/regressions`.

@@ -4,7 +4,7 @@
 
 **Answer.** A frozen crate, `legacy`, has the old rules and readers. It settles one cut for each shard from all its folders, replays to there, and yields plain records. The new ledger is built from those, and never sees an old entry.
 
-**Date.** 2027-01-08. **Status.** It stands. [docs/operating/migrating.md](../../docs/operating/migrating.md) is the operator's page.
+**Date.** 2027-01-08. **Status.** It stands. [docs/operating/upgrading.md](../../docs/operating/upgrading.md#from-release-01) is the operator's page.
 
 ## The problem
 

@@ -2,7 +2,7 @@
 
 **Question.** How does a serving cluster move to a release with other messages, files and rules, and go back from halfway?
 **Answer.** One version number, kept by the voters and raised in two swaps around a survey. Each shard takes it up with an epoch.
-**Date.** 2027-01-08. **Status.** It stands, and has since been [measured from release 0.2](#from-release-02-at-the-peak). [The manual](../../docs/operating/upgrading.md) has Rules U1 to U4.
+**Date.** 2027-01-08. **Status.** It stands, and has since been [measured from release 0.2](#from-release-02-at-the-peak). A release now [speaks only two versions](one-previous-release.md). [`version.rs`](../../crates/types/src/version.rs) has Rules U1 to U4.
 
 ## The problem
 
