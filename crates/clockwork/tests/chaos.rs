@@ -16,14 +16,9 @@ const CORES_PER_TEST: usize = 4;
 
 fn main() -> ExitCode {
     let named = Scenario::all().filter(|scenario| scenario.name != Scenario::RANDOM.name);
-    let named = named.flat_map(|it| {
-        // `cargo xtask test` builds them.
-        let from = |release| {
-            let program = std::env::var_os(format!("CLOCKWORK_{release}")).map(PathBuf::from);
-            test(format!("{}_from_{release}", it.name), it, 1, program)
-        };
-        if it.upgrades() { vec![from("0_2"), from("0_3")] } else { vec![test(it.name.into(), it, 1, None)] }
-    });
+    // `cargo xtask test` builds it.
+    let previous = std::env::var_os("CLOCKWORK_0_4").map(PathBuf::from);
+    let named = named.map(|it| test(it.name.into(), it, 1, previous.clone().filter(|_| it.upgrades())));
     let random =
         RANDOM_SEEDS.iter().map(|&seed| test(format!("random_{seed}"), &Scenario::RANDOM, seed, None));
 
