@@ -1,7 +1,10 @@
 //! Links the cards of a CSV file to their accounts: `docs/gateways/cards.md`.
 //!
-//! A link is made once and never changes, so the file can be sent again at any time, and needs no bookmark.
+//! A link is made once and never changes, so the file can be sent again at any time, and needs no bookmark. For the same reason
+//! the whole file is checked before any card is linked: first by itself, and then against the ledger.
 
+use std::collections::HashSet;
+use std::fs::File;
 use std::path::Path;
 use std::thread;
 use std::time::{Duration, Instant};
@@ -10,14 +13,18 @@ use anyhow::{anyhow, bail, ensure};
 use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
-use crate::bulk::{Columns, Line, Observer, Pass, ROUNDED, Records, Sender, Settled, Source};
+use crate::bulk::{
+    CardCheck, Columns, Line, LongAccounts, Observer, Pass, ROUNDED, Records, Sender, Settled, Source,
+    is_longest_number,
+};
 use crate::exceptions::{UnknownCards, finish_links};
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
+const ELSEWHERE: &str = "the card leads to another account";
 const COLUMNS: Columns = Columns { required: &[&["card"], &["account"]], weighty: &[], optional: &[] };
 
-/// What became of the rows. The last three add up to the first.
+/// What became of the rows. The last four add up to the first.
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 pub struct Tally {
     /// All but the header and blank lines.
@@ -28,6 +35,8 @@ pub struct Tally {
     pub done_before: u64,
     /// Those that are wrong.
     pub errors: u64,
+    /// Those that are right, and still to be linked.
+    pub to_link: u64,
 }
 
 struct Link {
@@ -36,11 +45,13 @@ struct Link {
     account: AccountId,
 }
 
-struct Linker<'a, O> {
+/// A file of cards that has been checked against the ledger.
+pub struct CardFile<'a, O> {
+    source: Source<'a>,
     key: &'a CardKey,
-    unknown_cards: &'a UnknownCards,
     sender: Sender,
     observer: O,
+    wrong: HashSet<Line>,
     tally: Tally,
 }
 
@@ -84,55 +95,100 @@ fn key_error(refusal: Outcome) -> anyhow::Error {
     }
 }
 
-/// Links every row that is right, and tells `observer` of the others.
-pub fn link_cards(
-    file: &Path,
-    key: &CardKey,
-    unknown_cards: &UnknownCards,
-    sender: Sender,
-    mut observer: impl Observer,
-) -> anyhow::Result<Tally> {
-    let source = Source::at(file)?;
-    let mut records = Records::new(source.open()?, &COLUMNS)?;
-    observer.passed_over(records.remarks());
-    register_key(sender.client(), key)?;
-    let (mut linker, mut batch) =
-        (Linker { key, unknown_cards, sender, observer, tally: Tally::default() }, Vec::new());
-    while let Some(line) = records.advance()? {
-        linker.tally.rows += 1;
-        match records.parse("card").zip(records.parse("account")).filter(|_| records.miscount().is_none()) {
-            None if records.rounded_among(&["card", "account"]).is_some() => linker.report(line, ROUNDED),
-            None => linker.report(
-                line,
-                "it must have the header's fields, with the card and the account in digits alone",
-            ),
-            Some((card, account)) if card == account => {
-                linker.report(line, "an account that has its card's number would disclose it");
+impl<'a, O: Observer> CardFile<'a, O> {
+    /// Makes the first two passes, which change nothing, and tells `observer` of each wrong line.
+    pub fn check(
+        file: &'a Path,
+        key: &'a CardKey,
+        card_check: &CardCheck,
+        mut sender: Sender,
+        mut observer: O,
+    ) -> anyhow::Result<Self> {
+        let source = Source::at(file)?;
+        let (disputed, long_accounts) = survey(&source, &mut observer)?;
+        long_accounts.ensure_no_cards(card_check, &mut sender)?;
+        let mut cards =
+            Self { source, key, sender, observer, wrong: HashSet::new(), tally: Tally::default() };
+        cards.in_batches(Pass::Checking, |cards, batch| cards.check_batch(batch, &disputed))?;
+        Ok(cards)
+    }
+
+    /// How things stand.
+    pub fn tally(&self) -> Tally {
+        self.tally
+    }
+
+    /// Makes the last pass, which links every card whose line is right.
+    pub fn link(mut self, unknown_cards: &UnknownCards) -> anyhow::Result<Tally> {
+        register_key(self.sender.client(), self.key)?;
+        // A card that is linked already is linked again, since an interrupted run may have left that unfinished.
+        (self.tally.done_before, self.tally.to_link) = (0, 0);
+        self.in_batches(Pass::Linking, |cards, batch| {
+            let sound = batch.into_iter().filter(|(line, _)| !cards.wrong.contains(line));
+            cards.link_batch(&Vec::from_iter(sound.filter_map(|(_, link)| link.ok())), unknown_cards)
+        })?;
+        Ok(self.tally)
+    }
+
+    fn in_batches(
+        &mut self,
+        pass: Pass,
+        mut handle: impl FnMut(&mut Self, Vec<(Line, Result<Link, &'static str>)>) -> anyhow::Result<()>,
+    ) -> anyhow::Result<()> {
+        let mut records = Records::new(self.source.open()?, &COLUMNS)?;
+        loop {
+            let mut batch = Vec::new();
+            while batch.len() < BATCH_ROWS
+                && let Some(line) = records.advance()?
+            {
+                batch.push((line, Link::of(line, &records)));
             }
-            Some((card, account)) => batch.push(Link { line, number: card, account: AccountId(account) }),
-        }
-        if batch.len() == BATCH_ROWS {
-            linker.link(&std::mem::take(&mut batch))?;
-            linker.observer.advanced(Pass::Linking, source.share(&records));
+            self.source.check_unchanged()?;
+            let is_last = batch.len() < BATCH_ROWS;
+            handle(self, batch)?;
+            if is_last {
+                return Ok(());
+            }
+            self.observer.advanced(pass, self.source.share(&records));
         }
     }
-    linker.link(&batch)?;
-    source.check_unchanged()?;
-    Ok(linker.tally)
-}
 
-impl<O: Observer> Linker<'_, O> {
-    fn link(&mut self, batch: &[Link]) -> anyhow::Result<()> {
+    fn check_batch(
+        &mut self,
+        batch: Vec<(Line, Result<Link, &str>)>,
+        disputed: &HashSet<u64>,
+    ) -> anyhow::Result<()> {
+        let links = Vec::from_iter(batch.iter().filter_map(|(_, link)| link.as_ref().ok()));
         // A link cannot be undone, and the card's shard cannot tell whether the account exists.
-        let reads = self.sender.settle(batch, |_| 0, |client, _, link| client.balance(link.account))?;
-        let (sound, stray): (Vec<_>, Vec<_>) =
-            batch.iter().zip(reads).partition(|(_, read)| read.decision.is_ok());
-        stray.iter().for_each(|(link, _)| self.report(link.line, "there is no such account"));
+        let accounts = self.sender.settle(&links, |_| 0, |client, _, link| client.balance(link.account))?;
+        let cards =
+            find_cards(&mut self.sender, self.key, &Vec::from_iter(links.iter().map(|it| it.number)))?;
+        let mut reads = accounts.into_iter().zip(cards);
+        for (line, link) in batch {
+            self.tally.rows += 1;
+            match link.map(|link| (link, reads.next().expect("each link was looked up"))) {
+                Err(why) => self.report(line, why),
+                Ok((_, (account, _))) if !account.decision.is_ok() => {
+                    self.report(line, "there is no such account")
+                }
+                Ok((link, (_, card))) => match card.link {
+                    Some(linked) if linked.account == link.account => self.tally.done_before += 1,
+                    Some(_) => self.report(line, ELSEWHERE),
+                    None if disputed.contains(&link.number) => {
+                        self.report(line, "another line gives this card to another account");
+                    }
+                    None => self.tally.to_link += 1,
+                },
+            }
+        }
+        Ok(())
+    }
 
+    fn link_batch(&mut self, batch: &[Link], unknown_cards: &UnknownCards) -> anyhow::Result<()> {
         // A card that an earlier key has linked keeps that link, and its block.
-        let numbers = Vec::from_iter(sound.iter().map(|(link, _)| link.number));
+        let numbers = Vec::from_iter(batch.iter().map(|link| link.number));
         let cards = find_cards(&mut self.sender, self.key, &numbers)?;
-        let sound = Vec::from_iter(sound.iter().zip(cards).map(|(&(link, _), card)| (link, card.id)));
+        let sound = Vec::from_iter(batch.iter().zip(cards).map(|(link, card)| (link, card.id)));
         let answers = self.sender.settle(
             &sound,
             |_| 0,
@@ -153,7 +209,7 @@ impl<O: Observer> Linker<'_, O> {
             self.sender.settle(&existing, |_| 0, |client, _, &(_, card, _)| client.read_card(card))?;
         for (&(link, card, was_in_doubt), read) in existing.iter().zip(reads) {
             match read.decision.card().filter(|card| card.account == link.account) {
-                None => self.report(link.line, "the card leads to another account"),
+                None => self.report(link.line, ELSEWHERE),
                 Some(_) => linked.push((link, card, was_in_doubt)),
             }
         }
@@ -171,11 +227,45 @@ impl<O: Observer> Linker<'_, O> {
             "the card key was changed meanwhile; run this again with the current file. A card that was also linked to \
              another account in that time counts as blocked, and must be replaced"
         );
-        self.unknown_cards.forward(&mut self.sender, self.key, numbers)
+        unknown_cards.forward(&mut self.sender, self.key, numbers)
     }
 
     fn report(&mut self, line: Line, why: &str) {
         self.tally.errors += 1;
+        self.wrong.insert(line);
         self.observer.found(line, &why);
     }
+}
+
+impl Link {
+    fn of(line: Line, row: &Records<File>) -> Result<Self, &'static str> {
+        match row.parse("card").zip(row.parse("account")).filter(|_| row.miscount().is_none()) {
+            None if row.rounded_among(&["card", "account"]).is_some() => Err(ROUNDED),
+            None => Err("it must have the header's fields, with the card and the account in digits alone"),
+            Some((card, account)) if card == account => {
+                Err("an account that has its card's number would disclose it")
+            }
+            Some((number, account)) => Ok(Self { line, number, account: AccountId(account) }),
+        }
+    }
+}
+
+/// The first pass. It finds the cards that the file gives to several accounts, and takes 16 bytes a row.
+fn survey(source: &Source, observer: &mut impl Observer) -> anyhow::Result<(HashSet<u64>, LongAccounts)> {
+    let mut records = Records::new(source.open()?, &COLUMNS)?;
+    let (mut links, mut long_accounts) = (Vec::new(), LongAccounts::default());
+    observer.passed_over(records.remarks());
+    while let Some(line) = records.advance()? {
+        records.unended().map(|row| row.ensure_whole(|_, value| is_longest_number(value))).transpose()?;
+        if let Ok(link) = Link::of(line, &records) {
+            links.push((link.number, link.account));
+            long_accounts.add(line, link.account);
+        }
+        if line.0.is_multiple_of(BATCH_ROWS as u64) {
+            observer.advanced(Pass::Reading, source.share(&records));
+        }
+    }
+    links.sort_unstable();
+    let disputed = links.windows(2).filter(|two| two[0].0 == two[1].0 && two[0].1 != two[1].1);
+    Ok((disputed.map(|two| two[0].0).collect(), long_accounts))
 }

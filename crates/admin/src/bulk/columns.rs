@@ -11,6 +11,10 @@ pub(crate) struct Columns {
     pub optional: &'static [&'static str],
 }
 
+/// The places of the columns that no reader uses and that the operator has not named, each with what to call it.
+#[derive(Debug, Default)]
+pub(crate) struct UnusedColumns(pub(super) Vec<(usize, String)>);
+
 /// A line, read as a header.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Header {
@@ -40,6 +44,24 @@ impl Header {
 
     pub fn place_of(&self, column: &str) -> Option<usize> {
         self.places.iter().find(|(known, _)| *known == column).map(|&(_, place)| place)
+    }
+
+    pub fn column_at(&self, place: usize) -> Option<&'static str> {
+        self.places.iter().find(|&&(_, known)| known == place).map(|&(column, _)| column)
+    }
+
+    /// A column without a name goes by its number, counted from 1.
+    pub fn unused_but(&self, ignored: &[String]) -> anyhow::Result<UnusedColumns> {
+        let is_ignored = |name: &str| ignored.iter().any(|it| letters(it) == letters(name));
+        if let Some((used, _)) = self.places.iter().find(|(name, _)| is_ignored(name)) {
+            anyhow::bail!("the column `{used}` is used, so it cannot be ignored");
+        }
+        let places = (0..self.named_width()).filter(|&place| self.column_at(place).is_none());
+        let unused = places.filter_map(|place| match self.names[place].as_str() {
+            "" => Some((place + 1).to_string()).filter(|it| !is_ignored(it)).map(|it| (place, it)),
+            name => (!is_ignored(name)).then(|| (place, quoted(name))),
+        });
+        Ok(UnusedColumns(unused.collect()))
     }
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {

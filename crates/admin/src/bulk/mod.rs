@@ -1,5 +1,6 @@
 //! What the tools that send a CSV file to the ledger share: reading it, pacing their requests, and telling of their progress.
 
+mod card_numbers;
 mod columns;
 mod history;
 mod lanes;
@@ -10,8 +11,10 @@ mod read_ahead;
 mod records;
 mod sender;
 mod source;
+mod unended;
 
-pub(crate) use columns::Columns;
+pub use card_numbers::{CardCheck, LongAccounts};
+pub(crate) use columns::{Columns, UnusedColumns};
 pub use history::again_if_outrun;
 pub(crate) use history::{Branches, History};
 pub use lanes::Lanes;
@@ -23,6 +26,7 @@ pub(crate) use records::{ROUNDED, Records};
 pub use sender::Sender;
 pub(crate) use sender::Settled;
 pub(crate) use source::Source;
+pub(crate) use unended::{Unended, is_longest_number, is_whole_currency};
 
 pub(crate) fn wall_clock() -> types::UnixTime {
     types::UnixTime(0) + std::time::UNIX_EPOCH.elapsed().unwrap_or_default()

@@ -9,7 +9,8 @@ use std::str::FromStr;
 use anyhow::{Context, bail, ensure};
 use csv_core::{ReadRecordResult, ReaderBuilder, Terminator};
 
-use super::columns::{Columns, Header};
+use super::columns::{Columns, Header, UnusedColumns};
+use super::unended::{Unended, masked};
 
 const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must end within this much of the file, and be one of this many lines.
@@ -24,7 +25,7 @@ pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+2
 
 /// A line of the file, counted from 1 as an editor does.
 #[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
 )]
 pub struct Line(pub u64);
 
@@ -36,6 +37,8 @@ pub struct Records<R> {
     /// The present line.
     line: Line,
     text: Vec<u8>,
+    /// Whether it has a line ending, or the first half of one.
+    is_ended: bool,
     fields: Fields,
     bytes_read: u64,
     header: Header,
@@ -55,6 +58,7 @@ impl<R: Read> Records<R> {
             ending,
             line: Line(0),
             text: Vec::new(),
+            is_ended: true,
             fields: Fields::new(separator),
             bytes_read: 0,
             header,
@@ -103,16 +107,50 @@ impl<R: Read> Records<R> {
     /// Moves to the next row, and returns its line. Empty rows are none, and nor is the header of a file that was appended.
     pub fn advance(&mut self) -> anyhow::Result<Option<Line>> {
         while self.read_line()? {
-            ensure!(
-                self.fields.split(&self.text),
-                "line {} does not end; look for a missing quote, or a line break in a field",
-                self.line.0
-            );
+            if !self.fields.split(&self.text) {
+                (!self.is_ended).then(|| self.as_unended(None).ensure_whole(|_, _| false)).transpose()?;
+                bail!(
+                    "line {} does not end; look for a missing quote, or a line break in a field",
+                    self.line.0
+                );
+            }
             if !self.fields.is_blank() && self.text.trim_ascii() != self.header_text {
                 return Ok(Some(self.line));
             }
         }
         Ok(None)
+    }
+
+    /// The present row, if it has no line ending and a cut may have changed it. The first pass over a file must ask.
+    pub(crate) fn unended(&self) -> Option<Unended> {
+        if self.is_ended {
+            return None;
+        }
+        if self.fields.count < self.header.named_width() {
+            return Some(self.as_unended(None));
+        }
+        let place = self.fields.count - 1;
+        let (column, value) = (self.header.column_at(place)?, self.fields.get(place).trim_ascii());
+        let is_closed = self.text.trim_ascii().ends_with(b"\"") && !value.ends_with(b"\"");
+        (!is_closed).then(|| self.as_unended(Some((column, value.into()))))
+    }
+
+    fn as_unended(&self, last: Option<(&'static str, Vec<u8>)>) -> Unended {
+        let fields = self.text.split(|&byte| byte == self.fields.separator).zip(0..);
+        let fields = fields.map(|(field, place)| masked(field, self.header.column_at(place) == Some("card")));
+        let shown = Vec::from_iter(fields).join(&char::from(self.fields.separator).to_string());
+        Unended { line: self.line, shown, last }
+    }
+
+    /// The columns that no reader uses, apart from the `ignored` ones.
+    pub(crate) fn unused_but(&self, ignored: &[String]) -> anyhow::Result<UnusedColumns> {
+        self.header.unused_but(ignored)
+    }
+
+    /// Those of the `columns` in which the present line has something. The header has the names.
+    pub(crate) fn filled<'a>(&self, columns: &'a UnusedColumns) -> Vec<&'a str> {
+        let filled = columns.0.iter().filter(|(place, _)| !self.fields.get(*place).trim_ascii().is_empty());
+        filled.map(|(_, name)| name.as_str()).collect()
     }
 
     /// Takes the next 2,048 lines, or fewer if they are long, for another thread to read.
@@ -127,6 +165,7 @@ impl<R: Read> Records<R> {
             ending: self.ending,
             line,
             text: Vec::new(),
+            is_ended: true,
             fields: Fields::new(self.fields.separator),
             bytes_read: 0,
             header: self.header.clone(),
@@ -150,6 +189,7 @@ impl<R: Read> Records<R> {
         let bytes = self.append_line(&mut text)?;
         self.text = text;
         ensure!(bytes < MOST_ROW_BYTES, "line {} has over {MOST_ROW_BYTES} bytes", self.line.0);
+        self.is_ended = matches!(self.text.last(), Some(b'\n' | b'\r'));
         self.text.pop_if(|last| *last == self.ending);
         ensure!(
             !self.text.trim_ascii().contains(&b'\r') && !self.text.contains(&b'\n'),
@@ -311,6 +351,47 @@ mod tests {
             ("account,amount\n", ""),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
+        }
+    }
+
+    /// The refusal of a file's last row, by a reader to which only the note is harmless.
+    fn doubt(text: &str) -> Option<String> {
+        let check = || {
+            let mut records = Records::new(text.as_bytes(), &COLUMNS)?;
+            while records.advance()?.is_some() {
+                records.unended().map(|row| row.ensure_whole(|column, _| column == "note")).transpose()?;
+            }
+            anyhow::Ok(())
+        };
+        check().err().map(|error| error.to_string())
+    }
+
+    #[test]
+    fn a_last_row_without_an_ending_is_taken_only_if_no_cut_can_have_changed_it() {
+        for text in [
+            "account,amount\r\n7,100\r",
+            "account,amount\n7,\"100\"",
+            "account,amount,\n7,100,",
+            "account,amount,note\n7,100,",
+            "account,amount,town\n7,100,Par",
+            "account,amount\n7,100\n, ",
+        ] {
+            assert_eq!(doubt(text), None, "{text:?}");
+        }
+        for (text, said) in [
+            (
+                "account,amount\n7,100",
+                "line 2 has no line ending, and its `amount` may have lost its end\n    7,100\n",
+            ),
+            ("account,amount,\n7,100", "its `amount`"),
+            ("account,amount\n7,", "its `amount`"),
+            ("account,amount\n7,10\"", "its `amount`"),
+            ("account,amount\n7,\"10", "lacks some fields\n    7,\"10\n"),
+            ("account,amount,note\n7,100", "lacks some fields"),
+            ("amount;card\n100;41111111", "    100;####1111\n"),
+            ("account,amount\n4111 1111 1111 1234,1", "    #### #### #### 1234,1\n"),
+        ] {
+            assert!(doubt(text).is_some_and(|it| it.contains(said)), "{text:?}: {:?}", doubt(text));
         }
     }
 

@@ -5,6 +5,7 @@
 //! A file that has rows without a step is read once more in between.
 
 mod batch;
+mod doubts;
 #[cfg(test)]
 mod histories;
 mod names;
@@ -18,6 +19,7 @@ mod rows;
 mod summary;
 
 pub use batch::Poster;
+pub use doubts::Assurances;
 pub use passes::Clearing;
 pub(crate) use present::find_accounts as account_of_each_shard;
 pub(crate) use quote::Quote;

@@ -7,11 +7,12 @@ use std::{iter, panic, thread};
 
 use types::{Outcome, Position, UnixTime};
 
+use super::doubts::{Assurances, Doubts};
 use super::names::Names;
 use super::parts::Parts;
 use super::report::{Entry, Report, Verdict};
 use super::{Poster, Rows, Summary};
-use crate::bulk::{Branches, History, Observer, Pass, Sender, Source, wall_clock};
+use crate::bulk::{Branches, History, LongAccounts, Observer, Pass, Sender, Source, wall_clock};
 use crate::exceptions::explain;
 
 const BATCH_ROWS: usize = 8_192;
@@ -27,6 +28,8 @@ pub struct Clearing<'a, O> {
     names: Names,
     /// Whether the rows have the numbers of cards, and not of accounts.
     pub names_cards: bool,
+    /// They must be no cards.
+    pub long_accounts: LongAccounts,
     /// How many rows are.
     pub malformed: u64,
     /// The sum of the other rows' amounts.
@@ -35,15 +38,17 @@ pub struct Clearing<'a, O> {
 
 impl<'a, O: Observer> Clearing<'a, O> {
     /// Makes the first pass, and tells `observer` of each malformed row.
-    pub fn read(file: &'a Path, mut observer: O) -> anyhow::Result<Self> {
+    pub fn read(file: &'a Path, given: Assurances, mut observer: O) -> anyhow::Result<Self> {
         let (source, now) = (Source::at(file)?, wall_clock());
         let (mut rows, mut malformed, mut total) = (Rows::new(source.open()?, now)?, 0, 0);
         let (mut parts, mut names) = (Parts::default(), Names::default());
+        let mut doubts = Doubts::new(&rows, given)?;
         observer.passed_over(rows.records.remarks());
         while let Some((line, row)) = rows.read()? {
+            total += row.as_ref().map_or(0, |row| u128::from(row.event.amount.unsigned_abs()));
+            doubts.add(&rows, line, row.as_ref().ok(), total)?;
             match row {
                 Ok(row) => {
-                    total += u128::from(row.event.amount.unsigned_abs());
                     parts.add(line, &row)?;
                     names.add(&row);
                 }
@@ -62,7 +67,8 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 row.iter().for_each(|row| parts.note_final(row));
             }
         }
-        Ok(Self { source, observer, now, parts, names, names_cards: rows.names_cards(), malformed, total })
+        let (names_cards, long_accounts) = (rows.names_cards(), doubts.finish(&mut observer));
+        Ok(Self { source, observer, now, parts, names, names_cards, long_accounts, malformed, total })
     }
 
     /// Makes the second pass. Without a `report` it is a dry run.

@@ -124,7 +124,8 @@ impl Report {
     /// Begins it anew, and keeps the last run's beside it with `.1` added to its name.
     pub fn create(path: &Path) -> anyhow::Result<Self> {
         let cannot_write = || format!("cannot write {}; choose another --report", path.display());
-        match File::open(path) {
+        // NFS gives an exclusive lock only on a file that is open for writing.
+        match OpenOptions::new().read(true).write(true).open(path) {
             Err(error) if error.kind() == ErrorKind::NotFound => {}
             earlier => set_aside(&earlier.with_context(cannot_write)?, path)?,
         }

@@ -13,7 +13,7 @@ use types::{
 };
 
 use super::Quote;
-use crate::bulk::{Columns, Line, ROUNDED, Records};
+use crate::bulk::{Columns, Line, ROUNDED, Records, is_longest_number, is_whole_currency};
 
 const COLUMNS: Columns = Columns {
     required: &[&["account", "card"], &["amount"]],
@@ -206,6 +206,31 @@ impl<R: Read> Rows<R> {
         Ok(Some((line, self.row())))
     }
 
+    /// Fails if a cut may have changed the present row. Only a total can vouch for an amount.
+    pub(super) fn ensure_whole(&self, is_total_right: bool) -> anyhow::Result<()> {
+        let Some(row) = self.records.unended() else { return Ok(()) };
+        let is_one_of =
+            |names: &[&str], value: &[u8]| names.iter().any(|it| value.eq_ignore_ascii_case(it.as_bytes()));
+        row.ensure_whole(|column, value| match column {
+            "amount" => is_total_right,
+            "account" | "card" => is_longest_number(value),
+            "currency" => is_whole_currency(value),
+            "type" => is_one_of(&["purchase", "partial", "refund"], value),
+            "step" => value.len() == "P01".len(),
+            "reference" => value.len() == MOST_REFERENCE_BYTES,
+            "hold" | "life_cycle" => is_whole_id(value),
+            "merchant" | "category" => true,
+            "retrieval_number" | "note" => !self.records.field("step").is_empty(),
+            // These quote a message, which only a row without an ID does.
+            _ => !self.records.field("life_cycle").is_empty(),
+        })
+    }
+
+    /// The present row's merchant, unless the feed could not carry it. It moves no money, so the row is posted without it.
+    pub(super) fn merchant(&self) -> Result<&str, Flaw> {
+        self.text("merchant", Annotations::MAX_MERCHANT_BYTES, Flaw::Merchant)
+    }
+
     fn row(&self) -> Result<Row, Flaw> {
         if let Some((found, expected)) = self.records.miscount() {
             return Err(Flaw::Fields { found, expected });
@@ -303,7 +328,9 @@ impl<R: Read> Rows<R> {
                 Annotations::MAX_RETRIEVAL_NUMBER_BYTES,
                 Flaw::Merchant,
             )?,
-            merchant: self.text("merchant", Annotations::MAX_MERCHANT_BYTES, Flaw::Merchant)?,
+            merchant: self
+                .merchant()
+                .or_else(|flaw| if flaw == Flaw::Merchant { Ok("") } else { Err(flaw) })?,
             ..Annotations::default()
         }))
     }
@@ -323,6 +350,12 @@ impl<R: Read> Rows<R> {
         let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
         if is_printable && text.len() <= most { Ok(text) } else { Err(flaw) }
     }
+}
+
+/// The first 26 hexadecimal digits of an ID would pass for a ULID.
+fn is_whole_id(value: &[u8]) -> bool {
+    let is_id = str::from_utf8(value).is_ok_and(|text| text.parse::<Id>().is_ok());
+    is_id && (value.len() >= 32 || !value.iter().all(u8::is_ascii_hexdigit))
 }
 
 fn is_digits(text: &str) -> bool {
@@ -374,7 +407,7 @@ mod tests {
             ("hold", "1,0,ID", Flaw::Amount),
             ("hold", "1,2,", Flaw::NoId),
             ("hold,type", "1,2,ID,credit", Flaw::Type),
-            ("hold,merchant", "1,2,ID,CAFÉ", Flaw::Merchant),
+            ("hold,retrieval_number", "1,2,ID,CAFÉ", Flaw::Merchant),
             ("hold,sent_at,trace", "1,2,ID,0228120000,7", Flaw::NamedTwice),
             (FULL, "1,2,978,,P01,74", Flaw::NoId),
             (FULL, &format!("1,2,978,{:032},P01,74", 0), Flaw::NoId),

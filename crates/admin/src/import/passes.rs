@@ -9,7 +9,9 @@ use client::{Client, ClusterId, Outcome, RequestId, Statement};
 use serde::Serialize;
 use types::{AccountId, Kind, Position, Request};
 
-use crate::bulk::{CHUNKS_AHEAD, History, Lanes, Line, Observer, Pass, Sender, Source, read_ahead};
+use crate::bulk::{
+    CHUNKS_AHEAD, CardCheck, History, Lanes, Line, Observer, Pass, Sender, Source, read_ahead,
+};
 use crate::import::bookmark::{Bookmark, Opener};
 use crate::import::survey::{Repeats, survey};
 use crate::import::{Flaw, Row, Rows};
@@ -65,12 +67,14 @@ impl<'a, O: Observer> Import<'a, O> {
         file: &'a Path,
         bookmark_path: &'a Path,
         cluster: ClusterId,
-        sender: Sender,
+        mut sender: Sender,
         lanes: Lanes,
+        card_check: &CardCheck,
         mut observer: O,
     ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
-        let (digest, repeats) = survey(&source, &mut observer)?;
+        let (digest, repeats, long_accounts) = survey(&source, &mut observer)?;
+        long_accounts.ensure_no_cards(card_check, &mut sender)?;
         let bookmark = Bookmark::load(bookmark_path, cluster, digest)?;
         let mut import = Self {
             source,

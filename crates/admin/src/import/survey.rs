@@ -6,7 +6,9 @@ use std::io::Empty;
 use rayon::slice::ParallelSliceMut;
 use types::{AccountId, Digest};
 
-use crate::bulk::{Line, Observer, Pass, Source, read_ahead};
+use crate::bulk::{
+    Line, LongAccounts, Observer, Pass, Source, Unended, is_longest_number, is_whole_currency, read_ahead,
+};
 use crate::import::Rows;
 
 /// The numbers that are on several lines, each with the first of those once it has been passed.
@@ -26,24 +28,41 @@ struct Surveyed {
     /// Each row's line and fields, one after the other, and their lengths.
     pieces: Vec<u8>,
     lengths: Vec<u32>,
+    long_accounts: LongAccounts,
+    /// How many digits the first profile has that no cut can have shortened.
+    profile_digits: Option<usize>,
+    unended: Option<Unended>,
 }
 
 /// The digest of the rows, and the numbers that repeat. Sorting takes 8 bytes a row, a third of what a set would.
-pub fn survey(source: &Source, observer: &mut impl Observer) -> anyhow::Result<(Digest, Repeats)> {
+pub fn survey(
+    source: &Source,
+    observer: &mut impl Observer,
+) -> anyhow::Result<(Digest, Repeats, LongAccounts)> {
     let (rows, mut accounts) = (Rows::new(source.open()?)?, Vec::new());
     observer.passed_over(rows.0.remarks());
     let mut digest = rows.0.fields().fold(Digest::default(), Digest::then);
+    let (mut long_accounts, mut profile_digits) = (LongAccounts::default(), None);
     for chunk in read_ahead(rows.0, |records| survey_chunk(Rows(records)))? {
         let (chunk, bytes_read) = chunk?;
         let mut rest = &chunk.pieces[..];
         let pieces = chunk.lengths.iter().filter_map(|&length| rest.split_off(..length as usize));
         digest = pieces.fold(digest, Digest::then);
         accounts.extend(chunk.accounts);
+        long_accounts.append(chunk.long_accounts);
+        profile_digits = profile_digits.or(chunk.profile_digits);
+        let is_whole = |column: &str, value: &[u8]| match column {
+            "number" => is_longest_number(value),
+            "currency" => is_whole_currency(value),
+            "profile" => Some(value.len()) == profile_digits,
+            _ => false,
+        };
+        chunk.unended.map(|row| row.ensure_whole(is_whole)).transpose()?;
         observer.advanced(Pass::Reading, source.share_of(bytes_read));
     }
     accounts.par_sort_unstable();
     let repeated = accounts.chunk_by(AccountId::eq).filter(|same| same.len() > 1);
-    Ok((digest, Repeats(repeated.map(|same| (same[0], None)).collect())))
+    Ok((digest, Repeats(repeated.map(|same| (same[0], None)).collect()), long_accounts))
 }
 
 fn survey_chunk(mut rows: Rows<Empty>) -> anyhow::Result<Surveyed> {
@@ -53,7 +72,14 @@ fn survey_chunk(mut rows: Rows<Empty>) -> anyhow::Result<Surveyed> {
             chunk.pieces.extend_from_slice(piece);
             chunk.lengths.push(piece.len() as u32);
         }
-        chunk.accounts.extend(rows.account());
+        if let Some(account) = rows.account() {
+            chunk.accounts.push(account);
+            chunk.long_accounts.add(line, account);
+        }
+        chunk.unended = rows.0.unended();
+        if chunk.profile_digits.is_none() && chunk.unended.is_none() {
+            chunk.profile_digits = Some(rows.0.field("profile").len()).filter(|&digits| digits > 0);
+        }
     }
     Ok(chunk)
 }

@@ -5,12 +5,12 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use admin::bulk::again_if_outrun;
-use admin::clear::{Clearing, Poster, RowType, Summary};
+use admin::clear::{Assurances, Clearing, Poster, RowType, Summary};
 use admin::exceptions::bind_choices_by_key;
 use anyhow::{Context, ensure};
 
 use super::exceptions::{Books, currency};
-use super::request::cards::load_key;
+use super::request::cards::{LongAccountNumbers, load_key};
 use crate::output::{count, say, table};
 use crate::progress::Progress;
 
@@ -33,6 +33,11 @@ pub struct Args {
     /// Post nothing unless all the amounts add up to this, refunds included
     #[arg(long, value_name = "AMOUNT")]
     total: Option<u128>,
+    /// A column that marks no credit or reversal. A file without `type` needs this for each column that is not used. One without a name goes by its number
+    #[arg(long, value_name = "NAME")]
+    ignore_column: Vec<String>,
+    #[command(flatten)]
+    long_numbers: LongAccountNumbers,
     /// Where to write each row's result [default: FILE.csv.report]
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
@@ -65,7 +70,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
-    let clearing = Clearing::read(&args.file, Progress::new(&args.file))?;
+    let given = Assurances { total: args.total, ignored_columns: &args.ignore_column };
+    let clearing = Clearing::read(&args.file, given, Progress::new(&args.file))?;
     let malformed = clearing.malformed;
     ensure!(
         malformed == 0 || args.skip_errors || args.dry_run,
@@ -82,7 +88,9 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
         clearing.names_cards.then(|| load_key(&cluster, args.card_key.as_deref())?.context(needed));
     let card_key = card_key.transpose()?;
 
-    let sender = Books::sender(&cluster, args.rate)?;
+    let mut sender = Books::sender(&cluster, args.rate)?;
+    let check = args.long_numbers.check(&cluster, args.card_key.as_deref());
+    clearing.long_accounts.ensure_no_cards(&check, &mut sender)?;
     if !args.dry_run {
         bind_choices_by_key(&archive, || Ok(sender.clone()))?;
     }

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use admin::bulk::CardCheck;
 use admin::exceptions::UnknownCards;
 use admin::link::register_key;
 use anyhow::{Context, anyhow, bail, ensure};
@@ -73,6 +74,27 @@ pub struct KeyFile {
     /// The card key [default: the cluster file's]
     #[arg(long, value_name = "FILE")]
     card_key: Option<PathBuf>,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct LongAccountNumbers {
+    // This lets an issuer whose accounts are numbered like cards use its files. It is off because a file with cards under the wrong
+    // heading would then put them on every disk for good. See journal/decisions/doubtful-files.md.
+    /// Take the file's accounts although they look like the numbers of cards. They reach the disks and the feed in the clear
+    #[arg(long)]
+    accounts_are_not_cards: bool,
+}
+
+impl LongAccountNumbers {
+    /// A file of accounts needs no card key, so this host may lack it.
+    pub fn check(&self, cluster: &Cluster, key: Option<&Path>) -> CardCheck {
+        let takes_cards_for_accounts = cluster.allow_faults && cluster.card_key.is_none() && key.is_none();
+        if self.accounts_are_not_cards || takes_cards_for_accounts {
+            CardCheck::Skipped
+        } else {
+            CardCheck::With(load_key(cluster, key).ok().flatten())
+        }
+    }
 }
 
 #[derive(Debug, clap::Args)]
