@@ -13,7 +13,6 @@
 //! Release 0.1 left no fingerprint of its cards' key. So unless a ledger without one is known to have no such cards, its first
 //! fingerprint must be that of a file which has found a card.
 
-use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::{fmt, fs, io};
 
@@ -109,7 +108,7 @@ impl CardKey {
     /// Adds a new key to the file, which keeps its owner and its mode.
     pub fn change(path: &Path) -> io::Result<Self> {
         // Two changes at once would each write the file without the other's key.
-        let _lock = lock(path)?;
+        let _lock = durable::lock(path)?;
         let text = format!("{}\n{}", fs::read_to_string(path)?.trim_end(), new_line());
         let changed = Self::parse(&text)?;
         durable::replace(path, text.as_bytes(), 0o600)?;
@@ -268,17 +267,6 @@ async fn awaits_proof(known: &[AccountId], client: &Client) -> Result<bool, Outc
     let decision = decided(read.await)?;
     let may_be_migrated = UpgradeState::from_balance(decision.balance) != UpgradeState::NeverMigrated;
     Ok(decision.card().map_or(may_be_migrated, |mark| mark.is_blocked))
-}
-
-/// Whoever had the lock before may have put another file in its place.
-fn lock(path: &Path) -> io::Result<fs::File> {
-    loop {
-        let file = fs::File::open(path)?;
-        file.lock()?;
-        if file.metadata()?.ino() == fs::metadata(path)?.ino() {
-            return Ok(file);
-        }
-    }
 }
 
 fn new_line() -> String {

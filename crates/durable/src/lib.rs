@@ -5,6 +5,7 @@
 
 mod files;
 mod folder;
+mod lock;
 
 use std::fs::File;
 use std::io;
@@ -12,6 +13,7 @@ use std::path::Path;
 
 pub use files::{create, expect_replaceable, read, replace};
 pub use folder::{create_folder, create_folder_in};
+pub use lock::{lock, try_lock};
 
 /// Saves the name of a file or folder that has just been created or renamed.
 pub fn sync_name(path: &Path) -> io::Result<()> {

@@ -126,15 +126,11 @@ fn migrate_on<D: Disk>(
 
 /// Takes the lock that a running process holds on this file or folder, unless there is none. This makes no file.
 pub fn lock(path: &Path) -> Result<Option<File>, MigrateError> {
-    let unreadable = |cause| MigrateError::Unreadable(path.into(), cause);
-    let file = match File::open(path) {
-        Err(cause) if cause.kind() == ErrorKind::NotFound => return Ok(None),
-        other => other.map_err(unreadable)?,
-    };
-    match file.try_lock() {
-        Ok(()) => Ok(Some(file)),
+    match durable::try_lock(path) {
+        Ok(file) => Ok(Some(file)),
+        Err(TryLockError::Error(cause)) if cause.kind() == ErrorKind::NotFound => Ok(None),
         Err(TryLockError::WouldBlock) => Err(MigrateError::Running(path.into())),
-        Err(TryLockError::Error(cause)) => Err(unreadable(cause)),
+        Err(TryLockError::Error(cause)) => Err(MigrateError::Unreadable(path.into(), cause)),
     }
 }
 

@@ -205,7 +205,7 @@ impl Authority {
     }
 
     fn lock(folder: &Folder, cluster: ClusterId) -> Result<Self, TrustError> {
-        let locked = File::open(folder.authority()).and_then(|lock| lock.lock().map(|()| lock));
+        let locked = durable::lock(&folder.authority());
         let lock = locked.map_err(|error: io::Error| match error.kind() {
             ErrorKind::NotFound => TrustError::NoAuthority(folder.authority()),
             _ => TrustError::Read(folder.authority(), error),

@@ -436,9 +436,8 @@ pub fn load_alone(file: &ClusterFile) -> anyhow::Result<(File, Cluster)> {
     // The file is written last, after processes have been stopped.
     durable::expect_replaceable(&file.path)
         .with_context(|| format!("nothing was changed, as {path} cannot be replaced"))?;
-    let lock = File::open(&file.path).with_context(|| format!("cannot open {path}"))?;
-    match lock.try_lock() {
-        Ok(()) => Ok((lock, file.load()?)),
+    match durable::try_lock(&file.path) {
+        Ok(lock) => Ok((lock, file.load()?)),
         Err(TryLockError::WouldBlock) => {
             anyhow::bail!("another command is changing {path}; run this again when it has ended")
         }
