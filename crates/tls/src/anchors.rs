@@ -11,6 +11,7 @@ use rustls::pki_types::CertificateDer;
 use crate::TrustError;
 use crate::clock::Validity;
 use crate::files::PemFile;
+use crate::names::is_same_name;
 use crate::revocations::Revocations;
 
 /// One certificate of `authorities.pem`.
@@ -51,7 +52,7 @@ impl Anchor {
 
     /// Whether its issuer is among them, and only as revoked.
     fn is_orphan_among(&self, anchors: &[Self]) -> bool {
-        let mut issuers = anchors.iter().filter(|it| it.subject == self.issuer).peekable();
+        let mut issuers = anchors.iter().filter(|it| is_same_name(&it.subject, &self.issuer)).peekable();
         issuers.peek().is_some() && issuers.all(|it| it.is_revoked)
     }
 }

@@ -21,6 +21,7 @@ pub mod fixture;
 mod frames;
 mod identity;
 mod kept;
+mod names;
 mod peer;
 mod policy;
 mod revocations;

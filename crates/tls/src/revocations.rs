@@ -16,6 +16,7 @@ use x509_parser::x509::ReasonCode;
 
 use crate::files::PemFile;
 use crate::kept::{Kept, KeptFile};
+use crate::names::is_same_name;
 use crate::{Serial, TrustError};
 
 /// With this line in `authorities.pem`, a process that has just started can tell that an empty list is a damaged one. Readers of
@@ -143,7 +144,7 @@ impl Revocations {
     }
 
     pub(crate) fn has(&self, issuer: &[u8], serial: &Serial) -> bool {
-        self.serials.get(issuer).is_some_and(|serials| serials.contains(serial))
+        self.serials.iter().any(|(name, serials)| serials.contains(serial) && is_same_name(name, issuer))
     }
 
     pub(crate) fn has_certificate(&self, der: &[u8]) -> bool {
