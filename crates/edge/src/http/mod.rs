@@ -18,6 +18,7 @@ mod problem;
 mod purchases;
 mod reference;
 mod routes;
+mod unread;
 mod value;
 
 use std::convert::Infallible;
@@ -29,13 +30,13 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header::{CONNECTION, CONTENT_TYPE, HOST, ORIGIN};
+use axum::http::header::{CACHE_CONTROL, CONNECTION, CONTENT_TYPE, HOST, ORIGIN};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, StatusCode};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 pub use cards::Card;
-use hyper::body::{Body, Incoming};
+use hyper::body::Body;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -46,6 +47,7 @@ pub use problem::Problem;
 use tokio::io::{AsyncRead, AsyncWrite};
 
 use self::arrivals::Arrivals;
+use self::unread::LentBody;
 use crate::Stream;
 use crate::caller::Caller;
 use crate::closing::Closing;
@@ -86,7 +88,7 @@ impl Server {
     /// Serves a connection until it ends.
     pub(crate) async fn converse(self, stream: Stream, caller: Caller, closing: &Closing) {
         let (caller, is_secure) = (&caller, stream.is_secure());
-        let service = service_fn(|mut request: Request<Incoming>| {
+        let service = service_fn(|mut request: Request<LentBody>| {
             if !may_be_from_a_page(request.headers(), is_secure) {
                 request.extensions_mut().insert(caller.clone());
             }
@@ -120,9 +122,11 @@ fn may_be_from_a_page(headers: &HeaderMap, is_secure: bool) -> bool {
 }
 
 /// When the edge closes, a call that has begun is still answered, with `Connection: close`.
+///
+/// No response may be cached, since a read must reflect every payment that was answered before it.
 async fn carry_calls(
     stream: impl AsyncRead + AsyncWrite + Unpin,
-    service: impl Service<Request<Incoming>, Response = Response, Error = Infallible>,
+    service: impl Service<Request<LentBody>, Response = Response, Error = Infallible>,
     closing: &Closing,
 ) {
     let mut builder = http1::Builder::new();
@@ -130,11 +134,14 @@ async fn carry_calls(
     builder.max_buf_size(BUFFER_BYTES).half_close(true);
     let has_arrived = &AtomicBool::new(false);
     let service = service_fn(|request| {
+        let (request, unread) = unread::lend(request);
         let response = service.call(request);
         async move {
             let mut response = response.await?;
+            let is_reusable = unread.skip().await;
             has_arrived.store(false, Relaxed);
-            if closing.is_announced() {
+            response.headers_mut().insert(CACHE_CONTROL, HeaderValue::from_static("no-store"));
+            if !is_reusable || closing.is_announced() {
                 response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
             }
             Ok::<_, Infallible>(response)
@@ -180,6 +187,42 @@ mod tests {
         };
         let ((), responses) = tokio::join!(carry_calls(stream, Server::new().0, &closing), calls);
         assert_eq!(["HTTP/1.1 404", "connection: close"].map(|it| responses.matches(it).count()), [2, 1]);
+    }
+
+    /// The responses to a refused call with these headers, whose body follows after a while, and to one more call.
+    async fn after_a_refusal(headers: &str, delay: Duration, body: &str) -> String {
+        let ((mut caller, stream), closing) = (tokio::io::duplex(BUFFER_BYTES), Closing::default());
+        let calls = async {
+            caller
+                .write_all(format!("POST /nothing HTTP/1.1\r\n{headers}\r\n\r\n").as_bytes())
+                .await
+                .unwrap();
+            tokio::time::sleep(delay).await;
+            _ = caller.write_all(format!("{body}GET /nothing HTTP/1.1\r\n\r\n").as_bytes()).await;
+            let mut responses = String::new();
+            caller.read_to_string(&mut responses).await.unwrap();
+            responses
+        };
+        tokio::join!(carry_calls(stream, Server::new().0, &closing), calls).1
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_refusal_keeps_its_connection_or_says_that_it_closes_and_is_never_cached() {
+        let (soon, late, long) = (Duration::from_millis(50), Duration::from_secs(5), " ".repeat(1 << 20));
+        let (kept, closed) = ([2, 0, 2], [1, 1, 1]);
+        for (headers, delay, body, expected) in [
+            ("Content-Length: 2", soon, "{}", kept),
+            ("Transfer-Encoding: chunked", soon, "2\r\n{}\r\n0\r\n\r\n", kept),
+            ("Content-Length: 2", late, "{}", closed),
+            ("Content-Length: 1048576", soon, &long, closed),
+            ("Content-Length: 2\r\nExpect: 100-continue", soon, "", closed),
+            ("Transfer-Encoding: chunked", soon, "nonsense\r\n", closed),
+        ] {
+            let responses = after_a_refusal(headers, delay, body).await;
+            let found = ["HTTP/1.1 404", "connection: close", "cache-control: no-store"]
+                .map(|it| responses.matches(it).count());
+            assert_eq!(found, expected, "{headers}: {responses}");
+        }
     }
 
     #[tokio::test(start_paused = true)]
