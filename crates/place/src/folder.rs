@@ -1,20 +1,23 @@
-//! A folder that only its owner can read.
+//! A folder that only its owner can write.
+//!
+//! Only the owner can read what is made in it, unless the operator has given the folder readers: by a mode such as 750, which opens it
+//! to its group and to nobody else, or by a default access list. The usual 755 shows no such wish.
 //!
 //! Somebody else may be able to write it, and so to choose the names in a manifest, or to plant links. Neither may lead to another file
 //! of this host. So a name is followed one folder at a time, never upward and never through a link.
 
 use std::collections::HashSet;
-use std::fs::{self, File, Metadata};
+use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
-use std::os::unix::fs::{FileExt, MetadataExt, fchown};
+use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, RenameFlags, linkat, openat, renameat, renameat_with, unlinkat,
+    AtFlags, CWD, Mode, OFlags, RenameFlags, getxattr, linkat, openat, renameat, renameat_with, unlinkat,
 };
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
@@ -32,6 +35,11 @@ const SYNC_EVERY_BYTES: usize = 4 << 20;
 const READ_BYTES: usize = 1 << 20;
 /// The mode of a folder.
 const PRIVATE: u32 = 0o700;
+/// The parts of a mode that let the group read a file, and list and enter a folder. With an access list they bound all that it names.
+const GROUP_READS: u32 = 0o040;
+const GROUP_ENTERS: u32 = 0o050;
+const OTHERS: u32 = 0o007;
+const DEFAULT_ACCESS_LIST: &str = "system.posix_acl_default";
 /// Opens for reading. It follows no link, and waits for no named pipe.
 const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CLOEXEC);
 
@@ -123,11 +131,18 @@ impl Folder {
         Ok(folder)
     }
 
-    /// Gives it the owner of the whole folder. What root had made for itself would lock that owner's writer out.
+    /// Gives it the owner and the readers of the whole folder. What root had made for itself would lock that owner's writer out.
     fn hand_to_owner(&self, created: &File) -> io::Result<()> {
         let owner = self.path.metadata()?;
         // Only root may, and only root gets into another's private folder.
         _ = fchown(created, Some(owner.uid()), Some(owner.gid()));
+        let own = created.metadata()?;
+        let is_for_group = owner.mode() & (GROUP_ENTERS | OTHERS) == GROUP_ENTERS && own.gid() == owner.gid();
+        if is_for_group || getxattr(&self.path, DEFAULT_ACCESS_LIST, &mut [0_u8; 0][..]).is_ok() {
+            let readers = if own.is_dir() { GROUP_ENTERS } else { GROUP_READS };
+            // Some file systems have no modes.
+            _ = created.set_permissions(Permissions::from_mode(own.mode() | readers));
+        }
         Ok(())
     }
 
@@ -266,6 +281,17 @@ mod tests {
         Folder::at(place.path()).write("one/two/file", b"text").unwrap();
         let owner_of = |name| place.path().join(name).metadata().unwrap().uid();
         assert_eq!(["one", "one/two", "one/two/file"].map(owner_of), [owner_of(""); 3]);
+    }
+
+    #[test]
+    fn the_group_can_read_and_not_write_only_if_the_folder_was_opened_to_it_alone() {
+        for (mode, expected) in [(0o750, [0o750, 0o640]), (0o770, [0o750, 0o640]), (0o755, [0o700, 0o600])] {
+            let place = tempfile::tempdir().unwrap();
+            fs::set_permissions(&place, Permissions::from_mode(mode)).unwrap();
+            Folder::at(place.path()).write("one/file", b"text").unwrap();
+            let mode_of = |name| place.path().join(name).metadata().unwrap().mode() & 0o777;
+            assert_eq!(["one", "one/file"].map(mode_of), expected, "{mode:o}");
+        }
     }
 
     #[test]
