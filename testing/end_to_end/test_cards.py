@@ -6,6 +6,7 @@ import re
 import secrets
 import shutil
 import signal
+from datetime import timedelta
 
 import duckdb
 import pytest
@@ -108,6 +109,30 @@ def test_python_the_command_line_and_http_agree_on_a_cards_id(cluster, curl, acc
         assert client.unblock_card(id, new_id()) and not client.read_card(id).card.blocked
 
 
+def test_python_pays_by_card_in_one_call_that_heeds_a_block_and_answers_a_retry(cluster, curl, account):
+    key, (number, card), payment = CardKey(cluster.folder / "card.key"), link(curl, account), new_id()
+
+    async def pay_with_asyncio():
+        async with await AsyncClient.connect(endpoints_of(cluster), PATIENT) as client:
+            return await client.authorize_by_card(key, number, new_id(), 1)
+
+    with connect(cluster) as client:
+        first = client.authorize_by_card(key, number, payment, 450)
+        assert (first.ok, first.balance, first.card) == (True, 9_550, (account, False))
+        assert client.place_hold_by_card(key, number, new_id(), 50, timedelta(days=1)).balance == 9_500
+        assert client.block_card(bytes.fromhex(card), new_id())
+        declined = [
+            client.authorize_by_card(key, number, new_id(), 1),
+            client.place_hold_by_card(key, number, new_id(), 1, timedelta(days=1)),
+            asyncio.run(pay_with_asyncio()),
+        ]
+        assert [(str(it.outcome), it.balance, it.card) for it in declined] == [("card_blocked", 9_500, (account, True))] * 3
+        assert client.authorize_by_card(key, number, payment, 450) == first
+        assert client.authorize(account, new_id(), 100).balance == 9_400
+        with pytest.raises(Refused, match="authorize_by_card was refused as unknown_card"):
+            client.authorize_by_card(key, new_card_number(), new_id(), 1)
+
+
 def test_accounts_and_their_cards_are_imported_and_wrong_lines_are_named_without_their_numbers(cluster, line):
     accounts, (first, second, stray) = cluster.folder / "accounts.csv", (new_card_number() for _ in range(3))
     accounts.write_text("number,balance,limit,currency\n2000000001,100,0,978\n2000000002,100,0,840\n")
@@ -117,11 +142,12 @@ def test_accounts_and_their_cards_are_imported_and_wrong_lines_are_named_without
     assert ":2: the account exists already, with another currency" in said and ":3: the currency must be" in said
 
     rows = [f"{first},2000000001", f"{second},2000000002", f"{stray},2000000003", f"{stray},{stray}", f"{stray} 1"]
-    (cluster.folder / "cards.csv").write_text("\n".join(["card,account", *rows]))
-    ran = cluster.run(f"card import cards.csv {KEY}", check=False)
-    assert (ran.returncode, stray in ran.stdout + ran.stderr) == (1, False)
-    assert sorted(re.findall(r"csv:(\d)", ran.stdout)) == ["4", "5", "6"] and "2 linked" in ran.stdout
-    (cluster.folder / "cards.csv").write_text(f"card,account\n{first},2000000001\n{second},2000000001")
+    (cluster.folder / "cards.csv").write_text("\n".join(["card,account", *rows, ""]))
+    for options, code, counts in ("", 1, "0 linked"), ("--skip-errors --dry-run", 0, "2 still to link"), ("--skip-errors", 0, "2 linked"):
+        ran = cluster.run(f"card import cards.csv {KEY} {options}", check=False)
+        assert (ran.returncode, stray in ran.stdout + ran.stderr) == (code, False)
+        assert re.findall(r"csv:(\d)", ran.stdout) == ["4", "5", "6"] and counts in ran.stdout
+    (cluster.folder / "cards.csv").write_text(f"card,account\n{first},2000000001\n{second},2000000001\n")
     said = cluster.run(f"card import cards.csv {KEY}", check=False).stdout
     assert ":3: the card leads to another account" in said and "0 linked, 1 done before" in said
     assert [line.ask(message("0200", card, 1, f49="840"))["39"] for card in (first, second, stray)] == ["57", "00", "14"]

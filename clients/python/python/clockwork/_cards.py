@@ -12,7 +12,7 @@ from uuid import UUID
 from ._batches import Undecided
 from ._ids import new_id
 from ._native import read_card_key
-from ._replies import Decision, Outcome, Refused, Unknown
+from ._replies import Card, Decision, Outcome, Refused, Unknown
 
 if TYPE_CHECKING:
     from ._requests import Call
@@ -67,8 +67,12 @@ class KeyedId(bytes):
         return bytes, (bytes(self),)
 
 
+class OfBlockedCard(list["Call"]):
+    """A round whose requests say that their card is blocked. The ledger declines those that are new, and answers retries."""
+
+
 class CardSearch:
-    """Finds or links one card, under every key of a file."""
+    """Finds, links or pays with one card, under every key of a file."""
 
     def __init__(self, key: CardKey, number: str) -> None:
         self._ids, self._fingerprints = key._card_ids(number), key._fingerprints()
@@ -84,6 +88,24 @@ class CardSearch:
         if not (known or found.ok):
             yield from self._check_proof(method, None)
         return found
+
+    def pay(self, method: str, id: UUID, *arguments: object) -> Rounds[Decision]:
+        """Sends a payment to the card's account."""
+        name = f"{method}_by_card"
+        try:
+            found = yield from self.find(name)
+        except (Refused, Unknown) as error:
+            raise _as_refusal(name, id, error) from error
+        if found.card is None:
+            # Nothing remembers the payment, so this is no decision: a retry may find the card linked.
+            raise Refused(name, id, found.outcome)
+        account = found.card.account
+        calls: list[Call] = [(method, account, id, arguments)]
+        [result] = yield OfBlockedCard(calls) if found.card.blocked else calls
+        if isinstance(result, Undecided) and isinstance(result.error, Unknown):
+            result.error.account = account
+        decision = _decision(result)
+        return replace(decision, card=Card(account, decision.outcome == Outcome.CARD_BLOCKED))
 
     def link(self, id: UUID, account: int) -> Rounds[Decision]:
         """Has the ledger know every key of the file, and then links the card."""
@@ -154,4 +176,8 @@ def _without_effect(method: str, id: UUID | None, results: Iterable[Decision | U
     try:
         return list(map(_decision, results))
     except (Refused, Unknown) as error:
-        raise Refused(method, id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE) from error
+        raise _as_refusal(method, id, error) from error
+
+
+def _as_refusal(method: str, id: UUID | None, error: Refused | Unknown) -> Refused:
+    return Refused(method, id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE)

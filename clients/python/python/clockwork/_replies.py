@@ -173,7 +173,7 @@ class Decision:
     posting: Posting | None = None
     """What `post`, `post_part` or `force_hold` did."""
     card: Card | None = None
-    """What `read_card` or `find_card` found."""
+    """What `read_card` or `find_card` found. For a payment by card, its account and whether a block declined it."""
     card_id: bytes | None = None
     """From `find_card`: the ID under which the card is linked, or else the one to link it under."""
     applied: Applied | None = None
@@ -196,6 +196,7 @@ _ADVICE = {
     Outcome.INVALID: "the ledger cannot use it; check that this machine's clock is not ahead",
     Outcome.FORBIDDEN: "the certificate's role does not allow it; connect with an issuer's",
     Outcome.NO_CURRENCY: "the account has no currency; give it one with set_currency",
+    Outcome.UNKNOWN_CARD: "the card is linked to no account",
     Outcome.WRONG_CARD_KEY: "the file lacks a key under which the cluster's cards are linked; use its current copy. "
     "After a migration from 0.1, first prove the key by linking a card that is linked already",
 }
@@ -215,6 +216,9 @@ class Refused(Error):
 
 class Unknown(Error):
     """The request may have been applied, or may still be. Retry with the same ID, or reverse."""
+
+    account: int | None = None
+    """For a payment by card: the account on which to reverse it."""
 
     def __init__(self, method: str, id: UUID | None) -> None:
         super().__init__(method, id)

@@ -8,7 +8,7 @@ from typing import Generic, Literal, Self, TypeVar
 from uuid import UUID
 
 from . import _checks as check
-from ._cards import CardKey, CardSearch, KeyedId, Rounds
+from ._cards import CardKey, CardSearch, KeyedId, OfBlockedCard, Rounds
 from ._native import Gateway, Pending, Terms
 from ._replies import Decision
 
@@ -39,7 +39,8 @@ class Requests(ABC, Generic[Result]):
         """A client on the same connections, whose requests carry this currency and reference to the feed.
 
         `currency` is a number from ISO 4217. `open` gives it to the account, and payments in another are declined.
-        Pass on what `read_card` said as `card_blocked`, so that the ledger declines new payments but answers retries.
+        `card_blocked` is for a card's requests other than `authorize_by_card` and `place_hold_by_card`: pass on what
+        `find_card` said, so that the ledger declines new payments but answers retries.
         What is not given stays as this client has it.
         """
         other = copy.copy(self)
@@ -64,6 +65,20 @@ class Requests(ABC, Generic[Result]):
     def authorize(self, account: int, id: UUID, amount: int) -> Result:
         """Debits `amount` if the balance stays at or above the limit."""
         return self._change("authorize", account, id, check.amount(amount))
+
+    def authorize_by_card(self, key: CardKey, number: str, id: UUID, amount: int) -> Result:
+        """Like `authorize` on the card's account, but a blocked card is declined. An unknown one raises `Refused`.
+
+        The account, which `reverse` needs, is in the decision's `card`, or in the `account` of an `Unknown`.
+        """
+        check.id("id", id)
+        return self._ask_in_rounds(CardSearch(key, number).pay("authorize", id, check.amount(amount)))
+
+    def place_hold_by_card(self, key: CardKey, number: str, id: UUID, amount: int, lifetime: timedelta) -> Result:
+        """Like `authorize_by_card`, for `place_hold`."""
+        check.id("id", id)
+        terms = check.amount(amount), check.lifetime(lifetime)
+        return self._ask_in_rounds(CardSearch(key, number).pay("place_hold", id, *terms))
 
     def authorize_up_to(self, account: int, id: UUID, amount: int) -> Result:
         """Debits as much of `amount` as the funds and the caps allow. The decision's `amount` says how much."""
@@ -259,7 +274,8 @@ class Requests(ABC, Generic[Result]):
     def _send_all(self, calls: Sequence[Call]) -> list[Pending]:
         """Sends all or none, even if another thread closes the client meanwhile."""
         gateway = self._gateway.kept_open()
-        return [self._send(call, gateway) for call in calls]
+        sender = self.with_annotations(card_blocked=True) if isinstance(calls, OfBlockedCard) else self
+        return [sender._send(call, gateway) for call in calls]
 
     @abstractmethod
     def _ask(self, call: Call) -> Result:
