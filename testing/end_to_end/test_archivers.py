@@ -168,8 +168,8 @@ def test_every_reader_stops_at_what_has_expired_and_a_missing_file_is_an_error_t
         for amount, key in enumerate((old, new), 1):
             curl.decide("POST", card, "/authorizations", {"amount": amount}, key)
         horizon = find(curl, card, new).body["time"]
-        assert "give --before no later" in cluster.run("archive expire --before 2999-01-01", check=False).stderr
-        eventually("the expiry", lambda: cluster.run(f"archive expire --before {horizon}", check=False).returncode == 0)
+        assert "give --before no later" in cluster.run("archive expire --yes --before 2999-01-01", check=False).stderr
+        eventually("the expiry", lambda: cluster.run(f"archive expire --yes --before {horizon}", check=False).returncode == 0)
 
         assert "may lack earlier ones" in find(curl, card, old).body["detail"]
         page = curl.call("GET", f"/v1/accounts/{card}/transactions").body

@@ -44,7 +44,7 @@ def expire_all(ada):
     time.sleep(1.1)
     now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     ada.cluster.run("archive --until-now")
-    return ada.cluster.run(f"archive expire --before {now}", check=False)
+    return ada.cluster.run(f"archive expire --yes --before {now}", check=False)
 
 
 def test_a_gateways_copy_of_an_exception_names_its_author_and_replaces_no_other(ada):

@@ -120,7 +120,7 @@ def test_the_query_fails_if_a_file_is_replaced_while_it_runs(cluster):
     *statements, check, result = query(cluster).split(";\n")
     with duckdb.connect() as database:
         database.sql(";\n".join(statements))
-        cluster.run(f"archive expire --archive out --before {before:%Y-%m-%dT%H:%M:%S.%fZ}")
+        cluster.run(f"archive expire --yes --archive out --before {before:%Y-%m-%dT%H:%M:%S.%fZ}")
         with pytest.raises(duckdb.Error, match="the files changed during the query"):
             database.sql(f"{check};{result}").fetchall()
 
@@ -130,7 +130,7 @@ def test_after_an_expiry_no_sum_goes_to_the_wrong_merchant_or_currency(cluster):
         before = datetime.fromtimestamp(cluster.changes()[-1]["time_micros"] / 1e6 + 0.0005, UTC)
         time.sleep(0.01)
         cluster.run("archive --to out --until-now")
-        cluster.run(f"archive expire --archive out --before {before:%Y-%m-%dT%H:%M:%S.%fZ}")
+        cluster.run(f"archive expire --yes --archive out --before {before:%Y-%m-%dT%H:%M:%S.%fZ}")
 
     # The expiry is in the middle of today, which the query would refuse outright.
     as_if_at_midnight = "epoch_us(getvariable('first_day')) <", "gapless_since_micros <"

@@ -39,6 +39,6 @@ pub use status::{Archiver, Status};
 pub use time::{format_time, parse_time};
 pub use transactions::{Query, Transactions};
 pub use view::{Confirmed, View};
-pub use writer::{Filling, Limits, Options, Writer, expire, follow};
+pub use writer::{Expiry, Filling, Limits, Options, Writer, expire, follow, preview_expiry};
 
 type Result<T, E = ArchiveError> = std::result::Result<T, E>;

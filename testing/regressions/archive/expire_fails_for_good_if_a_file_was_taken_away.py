@@ -39,5 +39,5 @@ pay(c)
 c.cli("archive", "--until-now", check=True)
 if not CONTROL:
     published(c)[0].unlink()
-codes = [c.run("archive", "expire", "--before", between).returncode for _ in range(2)]
+codes = [c.run("archive", "expire", "--yes", "--before", between).returncode for _ in range(2)]
 verdict(codes[-1] == 0, f"`archive expire` exits with {codes}")

@@ -19,7 +19,7 @@ time.sleep(2)
 between = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 time.sleep(1)
 c.ok("POST", events, {"step": "P01", "class": "reversal", "amount": 0, "currency": 978})
-if c.cli("archive", "--until-now").returncode or (not CONTROL and c.cli("archive", "expire", "--before", between).returncode):
+if c.cli("archive", "--until-now").returncode or (not CONTROL and c.cli("archive", "expire", "--yes", "--before", between).returncode):
     give_up("the expiry")
 run = c.cli("exceptions", "--unconfirmed", 0)
 if run.returncode:

@@ -70,7 +70,7 @@ if not (CONTROL or AT_ONCE):
     time.sleep(1.1)
     now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     listed()
-    c.run("archive", "expire", "--before", now, check=True)
+    c.run("archive", "expire", "--yes", "--before", now, check=True)
 link(CARD, 1)
 if not AT_ONCE:
     listed()  # This waits for the archive.

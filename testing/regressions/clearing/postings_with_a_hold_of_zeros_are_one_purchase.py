@@ -23,7 +23,7 @@ for merchant, amount in sales.items():
         verdict(True, "it is refused")
 c.cli("archive", "--until-now", check=True)
 rows = settlement(c.dir + "/archive")
-c.cli("archive", "expire", "--before", datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(1), check=True)
+c.cli("archive", "expire", "--yes", "--before", datetime.datetime.now(datetime.UTC).date() - datetime.timedelta(1), check=True)
 c.forget()
 outcome = c.one("reverse", 1, last)["outcome"]
 verdict(dict(rows) == sales and c.paid(1) == 1_000, f"the query gives {rows}; the late reversal is `{outcome}`, and {c.paid(1)} are paid")

@@ -64,6 +64,6 @@ if "posted_before" not in clear_row(300, 7401) or "id_conflict" not in clear_row
     give_up("the rows")
 [name] = listed()
 if not CONTROL:
-    c.run("archive", "expire", "--before", between, check=True)
+    c.run("archive", "expire", "--yes", "--before", between, check=True)
 code = c.run("resolve", name, "--new").returncode
 verdict(paid(1) == 1000, f"`resolve --new` exits {code}, and the account has paid {paid(1)} for 1,000")

@@ -26,7 +26,7 @@ time.sleep(1.1)
 before = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 c.exceptions()
 if not CONTROL:
-    expire = c.run("archive", "expire", "--before", before)
+    expire = c.run("archive", "expire", "--yes", "--before", before)
     if "exception" in words(expire):
         verdict(True, "`archive expire` spoke of the open exception")
     if expire.returncode:

@@ -25,7 +25,7 @@ c.ok("POST", f"1/holds/{hold}/captures", {"amount": "5000"})
 c.ok("POST", "1/reversals", {"id": payment})
 c.ok("POST", "1/authorizations", dict(amount="70", **named))
 c.cli("archive", "--until-now", check=True)
-if not CONTROL and c.run("archive", "expire", "--before", before).returncode:
+if not CONTROL and c.run("archive", "expire", "--yes", "--before", before).returncode:
     verdict(True, "the command refused")
 try:
     rows = settlement(c.dir + "/archive")

@@ -29,7 +29,7 @@ else:
 before = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 c.exceptions()
 if not CONTROL:
-    c.cli("archive", "expire", "--before", before, check=True)
+    c.cli("archive", "expire", "--yes", "--before", before, check=True)
 if c.clear(f"account,hold,amount,type,step\n1,{hold},55,partial,P02\n")[0] != 1:
     give_up("the row is no exception")
 code = c.resolve(c.exceptions()[0]["key"], "--new")

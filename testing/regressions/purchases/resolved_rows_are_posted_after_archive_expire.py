@@ -33,7 +33,7 @@ time.sleep(1.1)
 before = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 c.exceptions()
 if not CONTROL:
-    c.cli("archive", "expire", "--before", before, check=True)
+    c.cli("archive", "expire", "--yes", "--before", before, check=True)
 code, results = c.clear(text)
 paid = [c.paid(1), c.paid(2)]
 verdict(paid == [0, 95], f"the accounts owe [0, 95] and have paid {paid}; clear exited {code} with {results}")

@@ -34,7 +34,7 @@ def query_beside_expire(openings, before):
     query = subprocess.Popen([*slowly, sys.executable, "-c", ASK, text], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
     while query.poll() is None and trace.read_text().count("openat(") < openings:
         time.sleep(0.01)
-    c.cli("archive", "expire", "--archive", copy, "--before", before, check=True)
+    c.cli("archive", "expire", "--yes", "--archive", copy, "--before", before, check=True)
     rows, errors = query.communicate(timeout=60)
     print(f"after {openings} of {trace.read_text().count('openat(')} openings:", rows.strip() or errors.strip()[-100:])
     return rows.strip()

@@ -11,18 +11,53 @@ use super::work::Work;
 use super::{Limits, Writer};
 use crate::commits::Commits;
 use crate::entry::{Entry, Extent, Role};
-use crate::manifest::List;
+use crate::manifest::{List, Manifest};
 use crate::published::{self, day_of, folder_of};
 use crate::table::Table;
 use crate::{ArchiveError, Result, digests, format_time, index};
 
+/// What [`expire`] would remove.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Expiry {
+    /// At most so many changes. A file that has some from either side of the time counts whole.
+    pub most_changes: u64,
+    /// How many the archive has.
+    pub all_changes: u64,
+    /// The time of the first that would go, if any would.
+    pub oldest: Option<UnixTime>,
+    /// The time up to which the archive is complete.
+    pub end: UnixTime,
+}
+
+/// Tells what [`expire`] would remove, and changes nothing.
+pub fn preview_expiry(place: &Place, before: UnixTime) -> Result<Expiry> {
+    let latest = Commits::at(place.clone()).expect_latest()?;
+    let end = end_if_reached(&latest, before)?;
+    let mut entries = Vec::from_iter(latest.runs.iter().filter(|it| !latest.has_expired(it)).cloned());
+    let all_changes = entries.iter().map(|it| it.extent.records).fold(0, u64::saturating_add);
+    let mut going = Vec::new();
+    while let Some(entry) = entries.pop() {
+        match entry.role {
+            _ if entry.extent.times.0.max(latest.horizon) >= before => {}
+            Role::Page(_) if entry.extent.times.1 >= before => entries.extend(entry.read_page(place)?),
+            _ => going.push(entry.extent),
+        }
+    }
+    let going = going.into_iter().reduce(Extent::join);
+    let oldest = going.map(|it| it.times.0.max(latest.horizon));
+    Ok(Expiry { most_changes: going.map_or(0, |it| it.records), all_changes, oldest, end })
+}
+
+/// Where the archive ends, unless that is `before` this time.
+fn end_if_reached(manifest: &Manifest, before: UnixTime) -> Result<UnixTime> {
+    let end = manifest.coverage(&manifest.tracks)?.through.time;
+    if before > end { Err(ArchiveError::BeyondTheEnd(format_time(end))) } else { Ok(end) }
+}
+
 /// Removes the changes from `before` a time from the archive at `place`. Returns how many published files went. It can be repeated.
 pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     let latest = Commits::at(place.clone()).expect_latest()?;
-    let end = latest.coverage(&latest.tracks)?.through.time;
-    if before > end {
-        return Err(ArchiveError::BeyondTheEnd(format_time(end)));
-    }
+    end_if_reached(&latest, before)?;
     let writer = Writer::open(place, latest.cluster, limits)?;
     writer.insist(|work| work.commit(|it| Ok(std::mem::replace(&mut it.horizon, before) < before)))?;
     writer.publish_coverage()?;

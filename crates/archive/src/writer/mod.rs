@@ -35,7 +35,7 @@ use types::{ClusterId, Slot};
 
 use self::committing::Rounds;
 use self::coverage::Counts;
-pub use self::expiry::expire;
+pub use self::expiry::{Expiry, expire, preview_expiry};
 pub use self::filling::Filling;
 pub use self::follower::{Options, follow};
 use self::work::Work;

@@ -9,18 +9,19 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use admin::backup::Backup;
 use admin::bulk::Sender;
-use admin::exceptions::{Cases, await_archive, bind_choices_by_key, prepare_expiry};
+use admin::exceptions::{Cases, await_archive, bind_choices_by_key};
 use anyhow::{Context, ensure};
-use archive::{Archive, Limits, Options, Place, Status, Writer, format_time, parse_time};
+use archive::{Archive, Limits, Options, Place, Status, Writer};
 use client::feed::Sources;
 use config::Cluster;
 use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
 use tls::Credentials;
-use types::{ShardId, UnixTime};
+use types::ShardId;
 
 use super::exceptions::{Books, RATE};
+use super::expire::Expire;
 use super::restore::notice_of;
 use crate::cluster_file::ClusterFile;
 use crate::output::say;
@@ -84,38 +85,11 @@ enum Command {
     Expire(Expire),
 }
 
-#[derive(Debug, clap::Args)]
-struct Expire {
-    /// Remove the changes from before this date or time, in UTC, such as 2027-01-05
-    #[arg(long, value_name = "DATE", value_parser = parse_time)]
-    before: UnixTime,
-    /// The archive's folder, or s3://BUCKET/PREFIX [default: `archive` in the cluster file]
-    #[arg(long, visible_alias = "to", value_name = "DIR")]
-    archive: Option<String>,
-    /// The archivers' --file-records, if that is over the default
-    #[arg(long, value_name = "N", default_value_t = Limits::default().records)]
-    file_records: usize,
-}
-
-impl Args {
-    fn expire(&self, Expire { before, archive, file_records }: &Expire) -> anyhow::Result<ExitCode> {
-        let place = self.cluster.archive(archive.as_ref(), "--archive")?;
-        let connect = || Books::sender(&self.cluster.load()?, RATE);
-        prepare_expiry(&Archive::at(place.clone()), *before, connect)?;
-        let files = archive::expire(place, *before, Limits { records: *file_records, ..Limits::default() })?;
-        say!(
-            "The archive has nothing from before {} any more. Published files removed: {files}.",
-            format_time(*before)
-        );
-        Ok(ExitCode::SUCCESS)
-    }
-}
-
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     // Every thread inherits it, so a node on the same machine always runs first.
     Priority::Background.adopt();
     if let Some(Command::Expire(expire)) = &args.command {
-        return args.expire(expire);
+        return expire.run(&args.cluster);
     }
     let cluster = args.cluster.load()?;
     let credentials = cluster.credentials_of_archiver()?.watch()?;

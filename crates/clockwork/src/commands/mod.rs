@@ -19,6 +19,7 @@ pub mod dev;
 pub mod doctor;
 pub mod edge;
 pub mod exceptions;
+mod expire;
 #[cfg(feature = "rigs")]
 pub mod fault;
 pub mod feed;

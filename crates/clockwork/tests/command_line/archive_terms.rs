@@ -50,7 +50,7 @@ fn an_archiver_whose_last_term_winds_down_shows_that_it_runs_but_not_for_ever() 
     eventually("the sweep", || sweep.has_begun.load(Ordering::Relaxed).then_some(()));
 
     // This ends the term.
-    harness.run("archive expire --archive out --before 2000-01-01").exits(0);
+    harness.run("archive expire --yes --archive out --before 2000-01-01").exits(0);
     let commits = || {
         let texts = fs::read_dir(folder.join("_commits"))
             .unwrap()
