@@ -239,13 +239,19 @@ impl<'a, O: Observer> CardFile<'a, O> {
 
 impl Link {
     fn of(line: Line, row: &Records<File>) -> Result<Self, &'static str> {
-        match row.parse("card").zip(row.parse("account")).filter(|_| row.miscount().is_none()) {
-            None if row.rounded_among(&["card", "account"]).is_some() => Err(ROUNDED),
-            None => Err("it must have the header's fields, with the card and the account in digits alone"),
-            Some((card, account)) if card == account => {
+        match (row.holder("card"), row.holder("account")) {
+            _ if row.miscount().is_some() => Err("it does not have as many fields as the header"),
+            _ if row.rounded_among(&["card", "account"]).is_some() => Err(ROUNDED),
+            (None, _) => Err(
+                "the card must be its whole number, with nothing but spaces or hyphens between the digits",
+            ),
+            (_, None) => {
+                Err("the account must be its number in digits alone, with no point or separator of thousands")
+            }
+            (Some(card), Some(account)) if card == account => {
                 Err("an account that has its card's number would disclose it")
             }
-            Some((number, account)) => Ok(Self { line, number, account: AccountId(account) }),
+            (Some(number), Some(account)) => Ok(Self { line, number, account: AccountId(account) }),
         }
     }
 }

@@ -23,6 +23,9 @@ const BUFFER_BYTES: usize = 256 << 10;
 /// What is wrong with a field that [is rounded](Records::rounded_among).
 pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+22; use the original file, or open its columns as text";
 
+/// How a number must be written.
+pub const PLAIN: &str = "in the digits 0 to 9, with no point, unit or separator of thousands";
+
 /// A line of the file, counted from 1 as an editor does.
 #[derive(
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
@@ -226,6 +229,16 @@ impl<R: Read> Records<R> {
         str::from_utf8(self.field(name)).ok()?.parse().ok()
     }
 
+    /// The number in the column of accounts or of cards. A card's may be in groups, as it is printed.
+    pub(crate) fn holder(&self, name: &str) -> Option<u64> {
+        let ungrouped = || {
+            let text =
+                str::from_utf8(self.field(name)).ok().filter(|it| name == "card" && !it.starts_with('-'))?;
+            text.replace(|it: char| it.is_whitespace() || it == '-', "").parse().ok()
+        };
+        self.parse(name).or_else(ungrouped)
+    }
+
     /// The first of these columns in which a spreadsheet has saved a long number as `7.4E+22`, and so lost its last digits.
     pub fn rounded_among<'a>(&self, columns: &[&'a str]) -> Option<&'a str> {
         let is_rounded = |column: &&str| {
@@ -400,6 +413,24 @@ mod tests {
         for text in ["account,amount\n7,1,250", "account,amount,\n7,1,250", "account,amount,note\n7,1,250,"] {
             assert_eq!(read(text).unwrap(), "2:?", "{text:?}");
         }
+    }
+
+    #[test]
+    fn only_a_cards_number_may_be_in_groups() {
+        let holder = |column: &str, value: &str| {
+            let text = format!("{column},amount\n{value},1\n");
+            let mut records = Records::new(text.as_bytes(), &COLUMNS).unwrap();
+            records.advance().unwrap().and(records.holder(column))
+        };
+        for value in
+            ["4111 1111 1111 1234", "4111-1111-1111-1234", "4\u{a0}111\u{a0}111\u{a0}111\u{a0}111\u{a0}234"]
+        {
+            assert_eq!([holder("card", value), holder("account", value)], [Some(4111111111111234), None]);
+        }
+        assert_eq!(
+            ["4111 **** **** 1234", "-1", "4111111111111234.0"].map(|it| holder("card", it)),
+            [None; 3]
+        );
     }
 
     #[test]

@@ -21,7 +21,6 @@ pub struct Assurances<'a> {
 /// Watches the first pass.
 pub(super) struct Doubts {
     total: Option<u128>,
-    /// None are kept if the file says each row's type.
     unused: UnusedColumns,
     long_accounts: LongAccounts,
     /// The first line whose merchant is left out, and how many there are.
@@ -32,7 +31,6 @@ impl Doubts {
     /// `rows` must still be on the header.
     pub fn new(rows: &Rows<impl Read>, given: Assurances) -> anyhow::Result<Self> {
         let unused = rows.records.unused_but(given.ignored_columns)?;
-        let unused = if rows.records.has_column("type") { UnusedColumns::default() } else { unused };
         let doubts = Self {
             total: given.total,
             unused,
@@ -73,11 +71,15 @@ impl Doubts {
         self.long_accounts
     }
 
+    /// The present line may be the header.
     fn ensure_all_is_used(&self, rows: &Rows<impl Read>) -> anyhow::Result<()> {
+        if !rows.records.field("type").is_empty() {
+            return Ok(());
+        }
         let unused = rows.records.filled(&self.unused);
         ensure!(
             unused.is_empty(),
-            "nothing was posted, since the file has no column `type`, so every row would be a debit whatever these columns \
+            "nothing was posted, since a row without a `type` would be a debit whatever these columns \
              say: {}. If one marks credits or reversals, make it a `type` of purchase, partial or refund. Name each that does \
              not with --ignore-column",
             unused.join(", ")
@@ -145,6 +147,7 @@ mod tests {
         };
         assert!(refusal("debit_credit,town", "C,", &[]).unwrap().contains("say: `debit_credit`, `town`."));
         assert!(refusal("debit_credit,town", "C,", &["Town"]).unwrap().contains("say: `debit_credit`."));
+        assert!(refusal("type,debit_credit", ",C", &[]).unwrap().contains("say: `debit_credit`."));
         assert!(refusal("merchant,", "SHOES,C", &[]).unwrap().contains("say: 2."));
         assert!(refusal("type", "refund", &["type"]).unwrap().contains("cannot be ignored"));
         assert_eq!(refusal("Post Code,", "75001,0", &["post_code", "2"]), None);

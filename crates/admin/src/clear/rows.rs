@@ -13,7 +13,7 @@ use types::{
 };
 
 use super::Quote;
-use crate::bulk::{Columns, Line, ROUNDED, Records, is_longest_number, is_whole_currency};
+use crate::bulk::{Columns, Line, PLAIN, ROUNDED, Records, is_longest_number, is_whole_currency};
 
 const COLUMNS: Columns = Columns {
     required: &[&["account", "card"], &["amount"]],
@@ -135,7 +135,7 @@ impl Row {
 pub enum Flaw {
     #[error("it has {found} fields, and the header has {expected}")]
     Fields { found: usize, expected: usize },
-    #[error("the {0} must be a whole number")]
+    #[error("the {0} must be a whole number, {PLAIN}")]
     Number(&'static str),
     #[error(
         "the amount must be in whole minor units, such as 1250 for 12.50, and only a row with a life_cycle may have 0; \
@@ -239,7 +239,7 @@ impl<R: Read> Rows<R> {
             return Err(Flaw::Rounded(column));
         }
         let column = if self.names_cards() { "card" } else { "account" };
-        let holder = self.records.parse(column).ok_or(Flaw::Number(column))?;
+        let holder = self.records.holder(column).ok_or(Flaw::Number(column))?;
         let id = |column| Ok(self.optional(column, Flaw::Id(column))?.and_then(|Id(id)| id.if_given()));
         let (life_cycle, hold) = (id("life_cycle")?, id("hold")?);
         if life_cycle.is_some() {

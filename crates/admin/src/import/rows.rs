@@ -4,7 +4,7 @@ use std::io::Read;
 
 use types::{AccountId, Annotations, Currency, Kind, Request, RequestId};
 
-use crate::bulk::{Columns, Line, ROUNDED, Records};
+use crate::bulk::{Columns, Line, PLAIN, ROUNDED, Records};
 
 const COLUMNS: Columns = Columns {
     required: &[&["number"], &["balance"], &["limit"]],
@@ -54,11 +54,14 @@ impl Row {
 pub enum Flaw {
     #[error("it has {found} fields, and the header has {expected}")]
     Fields { found: usize, expected: usize },
-    #[error("the number must be a whole number from 0 to {}", u64::MAX)]
+    #[error("the number must be a whole number from 0 to {}, {PLAIN}", u64::MAX)]
     Number,
     #[error("{ROUNDED}")]
     Rounded,
-    #[error("the {0} must be a whole number of minor units, such as 1250 for 12.50, that fits in 64 bits")]
+    #[error(
+        "the {0} must be a whole number of minor units, such as 1250 for 12.50, that fits in 64 bits; write it {PLAIN}, \
+         and with a plain `-` in front if it is negative"
+    )]
     Amount(&'static str),
     #[error("the currency must be its number in ISO 4217, such as 978 for the euro")]
     Currency,

@@ -33,7 +33,7 @@ pub struct Args {
     /// Post nothing unless all the amounts add up to this, refunds included
     #[arg(long, value_name = "AMOUNT")]
     total: Option<u128>,
-    /// A column that marks no credit or reversal. A file without `type` needs this for each column that is not used. One without a name goes by its number
+    /// A column that marks no credit or reversal. Rows without a `type` need this for each column that is not used. One without a name goes by its number
     #[arg(long, value_name = "NAME")]
     ignore_column: Vec<String>,
     #[command(flatten)]
