@@ -156,7 +156,7 @@ fn rows_that_two_files_share_are_posted_once_although_both_are_being_cleared() {
     let (harness, _archiver) = started(Layout::small(PAIR), 1);
     let day = sales(0..4_000, 1, OLD);
     let lines = Vec::from_iter(day.lines());
-    write(&harness, "urgent.csv", [lines[0], lines[1], lines[1_000], lines[3_990]].join("\n"));
+    write(&harness, "urgent.csv", [lines[0], lines[1], lines[1_000], lines[3_990], ""].join("\n"));
     write(&harness, "day.csv", &day);
     let mut run = paused_run(&harness, "day.csv --rate 4000");
     harness.run("clear urgent.csv").exits(0);
