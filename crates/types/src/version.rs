@@ -82,8 +82,6 @@ impl Versions {
     pub const CURRENT: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
     /// The previous release's.
     pub const PREVIOUS: Self = Self { oldest: Version::FIRST, newest: Version::PREVIOUS };
-    /// Those whose logs and configurations this release reads.
-    pub const READABLE: Self = Self { oldest: Version::FIRST, newest: Version::CURRENT };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {
@@ -127,8 +125,8 @@ pub enum WrongRelease {
     )]
     TooOld { speaks: Versions, in_use: Version },
     #[error(
-        "the cluster uses version {in_use}, but this program speaks only {speaks}; first run `clockwork upgrade --finalize` \
-         with release 0.4 on every host, or else stop the whole cluster and run `clockwork migrate`"
+        "the cluster uses version {in_use}, but this program speaks only {speaks}; first put release 0.4 on every host and \
+         run its `clockwork upgrade --finalize`, or else stop the whole cluster and run `clockwork migrate`"
     )]
     TooNew { speaks: Versions, in_use: Version },
     #[error(

@@ -12,7 +12,7 @@ from uuid import UUID
 from ._batches import Undecided
 from ._ids import new_id
 from ._native import read_card_key
-from ._replies import Decision, Outcome, Refused, Unknown
+from ._replies import Card, Decision, Outcome, Refused, Unknown
 
 if TYPE_CHECKING:
     from ._requests import Call
@@ -24,6 +24,8 @@ Rounds = Generator[Sequence["Call"], Sequence[Decision | Undecided], _T]
 _KEY_BYTES = 32
 _FIRST_FINGERPRINT = 0x63617264_206B6579_C10CC4AD_4E9F1A00
 _DEMAND_FOR_PROOF = _FIRST_FINGERPRINT - 1
+# As `UpgradeState` in the Rust client.
+_NEVER_MIGRATED = 2
 
 
 class CardKey:
@@ -65,8 +67,12 @@ class KeyedId(bytes):
         return bytes, (bytes(self),)
 
 
+class OfBlockedCard(list["Call"]):
+    """A round whose requests say that their card is blocked. The ledger declines those that are new, and answers retries."""
+
+
 class CardSearch:
-    """Finds or links one card, under every key of a file."""
+    """Finds, links or pays with one card, under every key of a file."""
 
     def __init__(self, key: CardKey, number: str) -> None:
         self._ids, self._fingerprints = key._card_ids(number), key._fingerprints()
@@ -82,6 +88,24 @@ class CardSearch:
         if not (known or found.ok):
             yield from self._check_proof(method, None)
         return found
+
+    def pay(self, method: str, id: UUID, *arguments: object) -> Rounds[Decision]:
+        """Sends a payment to the card's account."""
+        name = f"{method}_by_card"
+        try:
+            found = yield from self.find(name)
+        except (Refused, Unknown) as error:
+            raise _as_refusal(name, id, error) from error
+        if found.card is None:
+            # Nothing remembers the payment, so this is no decision: a retry may find the card linked.
+            raise Refused(name, id, found.outcome)
+        account = found.card.account
+        calls: list[Call] = [(method, account, id, arguments)]
+        [result] = yield OfBlockedCard(calls) if found.card.blocked else calls
+        if isinstance(result, Undecided) and isinstance(result.error, Unknown):
+            result.error.account = account
+        decision = _decision(result)
+        return replace(decision, card=Card(account, decision.outcome == Outcome.CARD_BLOCKED))
 
     def link(self, id: UUID, account: int) -> Rounds[Decision]:
         """Has the ledger know every key of the file, and then links the card."""
@@ -116,9 +140,10 @@ class CardSearch:
         return decision
 
     def _check_proof(self, method: str, id: UUID | None) -> Rounds[None]:
-        """For a ledger without a fingerprint. If it has cards from release 0.1, the file must find this one."""
-        mark, *reads = _without_effect(method, id, (yield _reads_of([_DEMAND_FOR_PROOF, *map(int.from_bytes, self._ids)])))
-        if mark.card and mark.card.blocked and not _accounts(reads):
+        """For a ledger without a fingerprint. If it may have cards from release 0.1, the file must find this one."""
+        ask_for_mark: Call = ("read_upgrade_state", 0, None, (_DEMAND_FOR_PROOF,))
+        mark, *reads = _without_effect(method, id, (yield [ask_for_mark, *_reads_of(map(int.from_bytes, self._ids))]))
+        if (mark.card.blocked if mark.card else mark.balance != _NEVER_MIGRATED) and not _accounts(reads):
             raise Refused(method, id, Outcome.WRONG_CARD_KEY)
 
     def _among(self, reads: Sequence[Decision]) -> Decision:
@@ -151,4 +176,8 @@ def _without_effect(method: str, id: UUID | None, results: Iterable[Decision | U
     try:
         return list(map(_decision, results))
     except (Refused, Unknown) as error:
-        raise Refused(method, id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE) from error
+        raise _as_refusal(method, id, error) from error
+
+
+def _as_refusal(method: str, id: UUID | None, error: Refused | Unknown) -> Refused:
+    return Refused(method, id, error.outcome if isinstance(error, Refused) else Outcome.UNAVAILABLE)

@@ -5,9 +5,10 @@ use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use admin::bulk::CardCheck;
 use admin::exceptions::UnknownCards;
 use admin::link::register_key;
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use archive::{Archive, Place};
 use client::{CardKey, Client, KeyFit, Options, Reply, wait_for};
 use config::Cluster;
@@ -34,6 +35,13 @@ pub enum Command {
     },
     /// Add a new key to the cluster's key file. Cards keep their links and blocks, and new ones are linked under the new key
     ChangeKey {
+        #[command(flatten)]
+        cluster: ClusterFile,
+        #[command(flatten)]
+        key: KeyFile,
+    },
+    /// Have a ledger that waits for a proof of its card key take this key without one. With a wrong key, blocked cards can be linked again
+    TrustKey {
         #[command(flatten)]
         cluster: ClusterFile,
         #[command(flatten)]
@@ -69,6 +77,27 @@ pub struct KeyFile {
 }
 
 #[derive(Debug, clap::Args)]
+pub struct LongAccountNumbers {
+    // This lets an issuer whose accounts are numbered like cards use its files. It is off because a file with cards under the wrong
+    // heading would then put them on every disk for good. See journal/decisions/doubtful-files.md.
+    /// Take the file's accounts although they look like the numbers of cards. They reach the disks and the feed in the clear
+    #[arg(long)]
+    accounts_are_not_cards: bool,
+}
+
+impl LongAccountNumbers {
+    /// A file of accounts needs no card key, so this host may lack it.
+    pub fn check(&self, cluster: &Cluster, key: Option<&Path>) -> CardCheck {
+        let takes_cards_for_accounts = cluster.allow_faults && cluster.card_key.is_none() && key.is_none();
+        if self.accounts_are_not_cards || takes_cards_for_accounts {
+            CardCheck::Skipped
+        } else {
+            CardCheck::With(load_key(cluster, key).ok().flatten())
+        }
+    }
+}
+
+#[derive(Debug, clap::Args)]
 pub struct Named {
     #[command(flatten)]
     key: KeyFile,
@@ -98,6 +127,7 @@ pub fn run(command: &Command) -> anyhow::Result<ExitCode> {
             Ok(ExitCode::SUCCESS)
         }
         Command::ChangeKey { cluster, key } => change_key(&cluster.load()?, key),
+        Command::TrustKey { cluster, key } => trust_key(&cluster.load()?, key),
         Command::Link { account, change } => {
             change.named.send(&change.retry, CardRequest::Link(AccountId(*account)))
         }
@@ -139,6 +169,19 @@ fn change_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
          Until a host has it, its edge serves the cards that were linked before, and refuses any other.",
         path.display()
     );
+    Ok(ExitCode::SUCCESS)
+}
+
+fn trust_key(cluster: &Cluster, file: &KeyFile) -> anyhow::Result<ExitCode> {
+    let path = file.path(cluster)?;
+    let key = read_key(path, CardKey::load)?;
+    match wait_for(key.register_proven(&connect_for_a_file(cluster)?)) {
+        Ok(()) => say!("The ledger knows the key in {}, and refuses any other.", path.display()),
+        Err(Outcome::WRONG_CARD_KEY) => {
+            bail!("the ledger has another key already; use the cluster's current copy")
+        }
+        Err(refusal) => bail!("the cluster said `{refusal}`; run this again"),
+    }
     Ok(ExitCode::SUCCESS)
 }
 
