@@ -385,6 +385,8 @@ impl World {
             let is_old = second_of(change.id) + WINDOW < seconds(change.time);
             *self.filed.entry(seconds(change.time)).or_default() += 2 * usize::from(is_old);
         }
+        let newest = self.applied.last().map_or(0, |id| id.millis());
+        assert!(block.head.newest_id_millis >= Some(newest), "a block hides an ID from an archive");
         self.archive.follow(block.head, &changes);
         let BlockHeader { time, wall, .. } = block.head;
         self.books.open = self.books.clock_gaps.note(&block.head, self.books.open);
