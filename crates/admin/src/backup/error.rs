@@ -64,6 +64,37 @@ pub enum BackupError {
     /// Something is missing, or is not what it was.
     #[error("the backup is damaged: {0}; use another")]
     Damaged(String),
+    /// The same for the file of this name.
+    #[error("the backup is damaged: {0} {1}; use another")]
+    BadFile(String, &'static str),
+    /// A continuous backup does not have the moment that was asked for.
+    #[error("the backup cannot restore that moment, as {why}")]
+    Unrestorable {
+        /// The cause, and what to do.
+        why: String,
+        /// The latest moment before it that it has.
+        possible: Option<Slot>,
+    },
+    /// Its follower has not finished a base of every shard.
+    #[error("{0} has no moment yet, as its follower has not copied every shard; use another backup")]
+    NoMoment(String),
+    /// The wall clocks went back across this time.
+    #[error(
+        "the cluster's clocks passed {0} after slot {1}, and were before it again in slot {2}; choose a slot with --at-slot"
+    )]
+    AmbiguousTime(String, Slot, Slot),
+    /// An ordinary backup has one moment, in this slot.
+    #[error("{0} is no continuous backup, and has only slot {1}")]
+    NotContinuous(String, Slot),
+    /// The place has the continuous backup of this cluster.
+    #[error("{0} has the backup of another cluster, {1}; give each cluster a new folder or prefix")]
+    OtherCluster(String, ClusterId),
+    /// A follower has started later than this one.
+    #[error("another follower has taken over {0}; give each follower a place of its own")]
+    Replaced(String),
+    /// The archive could not be filled.
+    #[error(transparent)]
+    Archive(#[from] archive::ArchiveError),
     /// This machine lacks the memory for one old shard.
     #[error("shard {} of the backup takes over {} of memory; use a machine with more", .0.0, .1)]
     TooLittleMemory(ShardId, Size),
@@ -90,6 +121,26 @@ pub enum BackupError {
     /// What was written to a data folder did not load again.
     #[error("{0} does not read back as it was written; check that disk, empty the folder and try again")]
     NotReadBack(PathBuf),
+}
+
+impl BackupError {
+    pub(crate) fn missing(name: &str) -> Self {
+        Self::BadFile(name.into(), "is missing")
+    }
+
+    pub(crate) fn altered(name: &str) -> Self {
+        Self::BadFile(name.into(), "has been altered")
+    }
+
+    /// The file that is missing or damaged, if that is the trouble.
+    pub(crate) fn file(&self) -> Option<&str> {
+        if let Self::BadFile(name, _) = self { Some(name) } else { None }
+    }
+
+    /// The moment that it offers instead, if any.
+    pub(crate) fn possible(&self) -> Option<Slot> {
+        if let Self::Unrestorable { possible, .. } = self { *possible } else { None }
+    }
 }
 
 impl From<legacy::Damage> for BackupError {

@@ -2,26 +2,26 @@
 //!
 //! A bucket takes tens of milliseconds to answer, so several files are on their way at once.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use storage::PartId;
-use types::{Entry, Malformed, ShardId};
+use types::{Entry, Malformed, RulesVersion, ShardId};
 
 use crate::backup::{BackupError, Place};
 
 const IN_FLIGHT: usize = 8;
 
 // Whoever can write to the place can forge these files. No backup comes near these bounds.
-/// A part or an entry comes from a node in one message of at most 64 MiB, and a segment has 2 MiB besides.
+/// A part or an entry comes from a node in one message of at most 64 MiB, and a segment has 4 MiB besides.
 const MOST_FILE_BYTES: u64 = 80 << 20;
-/// A segment ends when its entries take 2 MiB of memory, which is over 16 bytes for each.
+/// A segment ends when its entries take at most 4 MiB of memory, which is over 32 bytes for each.
 const MOST_ENTRIES: usize = 1 << 17;
 
 type Transfer<T> = JoinHandle<Result<T, BackupError>>;
 
-fn file_name(shard: ShardId, id: PartId) -> String {
+pub(crate) fn part_name(shard: ShardId, id: PartId) -> String {
     format!("s{}-{id}", shard.0)
 }
 
@@ -29,16 +29,43 @@ fn wait<T>(transfer: Transfer<T>) -> Result<T, BackupError> {
     transfer.join().expect("moving a file does not panic")
 }
 
-/// The checked contents of these files, in order.
-pub(crate) fn read_all(
-    place: &Place,
+/// Where one shard's files are read from.
+pub(crate) struct Shelf {
+    place: Place,
     shard: ShardId,
-    ids: &[PartId],
+    /// Those that are not in the place under their own names.
+    pub elsewhere: BTreeMap<PartId, Whereabouts>,
+}
+
+#[derive(Clone)]
+pub(crate) enum Whereabouts {
+    File(String),
+    Memory(Bytes),
+}
+
+impl Shelf {
+    pub fn new(place: Place, shard: ShardId) -> Self {
+        Self { place, shard, elsewhere: BTreeMap::new() }
+    }
+
+    /// The checked contents of these files, in order.
+    pub fn read_all(&self, ids: &[PartId]) -> impl Iterator<Item = Result<Bytes, BackupError>> {
+        let whereabouts =
+            |id| self.elsewhere.get(&id).cloned().unwrap_or(Whereabouts::File(part_name(self.shard, id)));
+        let files = ids.iter().map(|&id| (whereabouts(id), id)).collect();
+        read_each(&self.place, files, |place, (whereabouts, id)| match whereabouts {
+            Whereabouts::File(name) => read_part(place, (name, id)),
+            Whereabouts::Memory(bytes) => Ok(bytes),
+        })
+    }
+}
+
+/// The checked contents of the files with these names, in order.
+pub(crate) fn read_checked(
+    place: &Place,
+    files: Vec<(String, PartId)>,
 ) -> impl Iterator<Item = Result<Bytes, BackupError>> {
-    let files = ids.iter().map(|&id| (file_name(shard, id), id.bytes())).collect();
-    read_unchecked(place, files).zip(ids).map(move |(bytes, &id)| {
-        Some(bytes?).filter(|bytes| PartId::of(bytes) == id).ok_or_else(|| altered(&file_name(shard, id)))
-    })
+    read_each(place, files, read_part)
 }
 
 /// The contents of the files with these names and lengths, in order.
@@ -46,9 +73,17 @@ pub(crate) fn read_unchecked(
     place: &Place,
     files: Vec<(String, u64)>,
 ) -> impl Iterator<Item = Result<Bytes, BackupError>> {
-    let mut started = files.into_iter().map(move |(name, bytes)| {
+    read_each(place, files, |place, (name, bytes)| read(place, &name, bytes))
+}
+
+fn read_each<T: Send + 'static>(
+    place: &Place,
+    files: Vec<T>,
+    read: fn(&Place, T) -> Result<Bytes, BackupError>,
+) -> impl Iterator<Item = Result<Bytes, BackupError>> {
+    let mut started = files.into_iter().map(move |file| {
         let place = place.clone();
-        thread::spawn(move || read(&place, &name, bytes))
+        thread::spawn(move || read(&place, file))
     });
     let mut in_flight = VecDeque::new();
     std::iter::from_fn(move || {
@@ -57,17 +92,31 @@ pub(crate) fn read_unchecked(
     })
 }
 
-fn read(place: &Place, name: &str, bytes: u64) -> Result<Bytes, BackupError> {
-    if bytes > MOST_FILE_BYTES {
-        return Err(BackupError::Damaged(format!("{name} is larger than any file of a backup")));
-    }
-    let file =
-        place.read_within(name, bytes)?.ok_or_else(|| BackupError::Damaged(format!("{name} is missing")))?;
-    file.map_err(|_| altered(name))
+fn read_part(place: &Place, (name, id): (String, PartId)) -> Result<Bytes, BackupError> {
+    let bytes = read(place, &name, id.bytes())?;
+    if PartId::of(&bytes) == id { Ok(bytes) } else { Err(BackupError::altered(&name)) }
 }
 
-fn altered(name: &str) -> BackupError {
-    BackupError::Damaged(format!("{name} has been altered"))
+fn read(place: &Place, name: &str, bytes: u64) -> Result<Bytes, BackupError> {
+    if bytes > MOST_FILE_BYTES {
+        return Err(BackupError::BadFile(name.into(), "is larger than any file of a backup"));
+    }
+    let file = place.read_within(name, bytes)?.ok_or_else(|| BackupError::missing(name))?;
+    file.map_err(|_| BackupError::altered(name))
+}
+
+/// How much an entry counts toward the size of a segment.
+pub(crate) fn memory_of(entry: &Entry) -> usize {
+    size_of::<Entry>() + entry.body.len()
+}
+
+/// Whether a later entry will record its results (Rule 4).
+pub(crate) fn has_record_to_come(entry: &Entry) -> bool {
+    entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty())
+}
+
+pub(crate) fn encode_segment(entries: &[Entry]) -> Bytes {
+    postcard::to_stdvec(entries).expect("entries can be encoded").into()
 }
 
 /// The entries in one file of a shard's log.
@@ -80,6 +129,8 @@ pub fn decode_segment(file: &[u8]) -> Result<Vec<Entry>, Malformed> {
 /// Writes a shard's files, each once.
 pub(crate) struct Writer {
     place: Place,
+    /// Empty, or a folder and a slash.
+    prefix: String,
     shard: ShardId,
     written: BTreeSet<PartId>,
     in_flight: VecDeque<Transfer<()>>,
@@ -87,7 +138,15 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(place: Place, shard: ShardId) -> Self {
-        Self { place, shard, written: BTreeSet::new(), in_flight: VecDeque::new() }
+        Self { place, prefix: String::new(), shard, written: BTreeSet::new(), in_flight: VecDeque::new() }
+    }
+
+    pub fn within(place: Place, folder: String, shard: ShardId) -> Self {
+        Self { prefix: folder + "/", ..Self::new(place, shard) }
+    }
+
+    fn name_of(&self, id: PartId) -> String {
+        format!("{}{}", self.prefix, part_name(self.shard, id))
     }
 
     pub fn has(&self, id: PartId) -> bool {
@@ -101,7 +160,7 @@ impl Writer {
             self.in_flight.pop_front().map_or(Ok(()), wait)?;
         }
         if self.written.insert(id) {
-            let (place, name) = (self.place.clone(), file_name(self.shard, id));
+            let (place, name) = (self.place.clone(), self.name_of(id));
             self.in_flight.push_back(thread::spawn(move || Ok(place.write(&name, &bytes)?)));
         }
         Ok(id)
@@ -109,15 +168,15 @@ impl Writer {
 
     /// The same for a file of the log.
     pub fn write_segment(&mut self, entries: &[Entry]) -> Result<PartId, BackupError> {
-        self.write(postcard::to_stdvec(entries).expect("entries can be encoded").into())
+        self.write(encode_segment(entries))
     }
 
     /// Waits for every write, and removes the files that are no longer `needed`.
-    pub fn finish(self, needed: &BTreeSet<PartId>) -> Result<(), BackupError> {
-        self.in_flight.into_iter().try_for_each(wait)?;
+    pub fn finish(mut self, needed: &BTreeSet<PartId>) -> Result<(), BackupError> {
+        self.in_flight.drain(..).try_for_each(wait)?;
         for &id in self.written.difference(needed) {
             // A bucket may rightly forbid the backup's keys to delete anything.
-            if let Err(error) = self.place.remove(&file_name(self.shard, id)) {
+            if let Err(error) = self.place.remove(&self.name_of(id)) {
                 tracing::warn!("some files that the backup does not need are left: {error}");
                 break;
             }

@@ -92,21 +92,16 @@ impl Manifest {
 
     /// The file's contents.
     pub fn encode(&self) -> Vec<u8> {
-        let format = if self.splits.is_empty() { FORMAT } else { FORMAT_WITH_SPLITS };
-        let rest = [&MAGIC[..], &format.to_le_bytes(), &tagged::encode(self)].concat();
-        [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
+        seal(if self.splits.is_empty() { FORMAT } else { FORMAT_WITH_SPLITS }, self)
     }
 
     /// Reads a file of this release's format that nobody has vouched for.
     pub fn decode(file: &[u8]) -> Result<Self, BackupError> {
-        let mut reader = Reader::new(file);
-        let is_intact =
-            reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
-        match reader.u32().ok().filter(|_| is_intact).ok_or_else(garbled)? {
-            FORMAT | FORMAT_WITH_SPLITS => {
-                tagged::decode(reader.rest()).ok().filter(Self::is_plausible).ok_or_else(garbled)
+        match unseal(file).ok_or_else(garbled)? {
+            (FORMAT | FORMAT_WITH_SPLITS, contents) => {
+                tagged::decode(contents).ok().filter(Self::is_plausible).ok_or_else(garbled)
             }
-            other => Err(BackupError::OtherFormat(other)),
+            (other, _) => Err(BackupError::OtherFormat(other)),
         }
     }
 
@@ -137,7 +132,7 @@ pub(crate) enum Contents {
 
 impl Contents {
     pub fn read_from(place: &Place) -> Result<(Self, Summary), BackupError> {
-        let most = net::host::usable_memory() / PART_OF_MEMORY;
+        let most = most_manifest_bytes();
         let file = place.read_within(FILE_NAME, most)?;
         let file = file.ok_or_else(|| BackupError::Unfinished(place.to_string()))?;
         let file = file.or(Err(BackupError::LongManifest(Size(most >> 20 << 20))))?;
@@ -208,6 +203,23 @@ impl Summary {
     pub fn shards(&self) -> impl Iterator<Item = ShardId> + use<> {
         self.shard_map.shard_ids().iter()
     }
+}
+
+pub(crate) fn most_manifest_bytes() -> u64 {
+    net::host::usable_memory() / PART_OF_MEMORY
+}
+
+pub(crate) fn seal(format: u32, contents: &impl Serialize) -> Vec<u8> {
+    let rest = [&MAGIC[..], &format.to_le_bytes(), &tagged::encode(contents)].concat();
+    [&Digest::default().then(&rest).0.to_le_bytes(), &rest[..]].concat()
+}
+
+/// The format and the contents of a file that is intact.
+pub(crate) fn unseal(file: &[u8]) -> Option<(u32, &[u8])> {
+    let mut reader = Reader::new(file);
+    let is_intact =
+        reader.u64() == Ok(Digest::default().then(reader.rest()).0) && reader.array() == Ok(MAGIC);
+    Some((reader.u32().ok().filter(|_| is_intact)?, reader.rest()))
 }
 
 fn garbled() -> BackupError {

@@ -4,11 +4,15 @@
 //! end at one slot, so together they are a beginning of the cluster's one order. The [`Manifest`] that lists the
 //! files is written last, and without it they are no backup.
 //!
+//! A [`Follower`] keeps a continuous backup, any moment of which opens as such a backup.
+//!
 //! Verifying and restoring both rebuild every shard's ledger from the files, with the same code and the same
 //! checks. `docs/operating/backup.md` is the operator's guide.
 
+mod continuous;
 mod error;
 mod files;
+mod fill;
 #[cfg(test)]
 mod forgeries;
 mod manifest;
@@ -20,6 +24,7 @@ mod sample;
 mod split_sample;
 mod take;
 
+pub use continuous::{Follower, Kept, Progress, Retention, Watch, When};
 pub use error::BackupError;
 pub use files::decode_segment;
 pub use manifest::{Manifest, ShardFiles, Summary};

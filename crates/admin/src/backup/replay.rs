@@ -10,9 +10,11 @@ use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
 use types::{Decided, Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot};
 
-use crate::backup::files::{decode_segment, read_all, read_unchecked};
+use crate::backup::continuous::Moment;
+use crate::backup::files::{Shelf, decode_segment, read_unchecked};
 use crate::backup::manifest::Contents;
-use crate::backup::{BackupError, Manifest, Place, ShardFiles, Summary};
+use crate::backup::take::Countdown;
+use crate::backup::{BackupError, Kept, Manifest, Place, ShardFiles, Summary, When};
 use crate::migrate::cards::Census;
 use crate::migrate::records::{self, Terms};
 
@@ -25,6 +27,8 @@ pub struct Backup {
     place: Place,
     contents: Contents,
     summary: Summary,
+    /// If it is one moment of a continuous backup, this finds the files.
+    moment: Option<Moment>,
     has_old_cards: OnceLock<bool>,
     pub(crate) memory: Memory,
     /// How many bytes the process may take.
@@ -44,9 +48,23 @@ pub struct Rebuilt {
 }
 
 impl Backup {
-    /// Reads the manifest.
+    /// Reads the manifest, or finds the latest moment of a continuous backup.
     pub fn open(place: Place) -> Result<Self, BackupError> {
-        let (contents, summary) = Contents::read_from(&place)?;
+        Self::open_at(place, When::Latest)
+    }
+
+    /// The same for any moment that it has.
+    pub fn open_at(place: Place, when: When) -> Result<Self, BackupError> {
+        let moment = Moment::find(&place, when)?;
+        let (contents, summary) = match &moment {
+            Some(moment) => {
+                moment.describe().map(|(manifest, summary)| (Contents::Current(manifest), summary))?
+            }
+            None => Contents::read_from(&place)?,
+        };
+        if moment.is_none() && ![When::Latest, When::Slot(summary.slot)].contains(&when) {
+            return Err(BackupError::NotContinuous(place.to_string(), summary.slot));
+        }
         let (memory, warmer) = Memory::warmed();
         thread::spawn(|| warmer.run());
         let usable = net::host::usable_memory();
@@ -54,6 +72,7 @@ impl Backup {
             place,
             contents,
             summary,
+            moment,
             has_old_cards: OnceLock::new(),
             memory,
             most_memory: usable - usable / SPARED_PART,
@@ -66,6 +85,22 @@ impl Backup {
         &self.summary
     }
 
+    /// Whether it is a moment of a continuous backup.
+    pub fn is_continuous(&self) -> bool {
+        self.moment.is_some()
+    }
+
+    /// The moments of a continuous backup that its files' names promise, in order.
+    pub fn kept(&self) -> Vec<Kept> {
+        self.moment.iter().flat_map(Moment::kept).collect()
+    }
+
+    /// Copies a moment of a continuous backup into an empty place, where it is an ordinary backup.
+    pub fn cut(&self, to: &Place) -> Result<Manifest, BackupError> {
+        let ordinary = || BackupError::NotContinuous(self.place.to_string(), self.summary.slot);
+        self.moment.as_ref().ok_or_else(ordinary)?.cut(to)
+    }
+
     /// Rebuilds every shard in memory, one at a time, as a restore would.
     pub fn verify(&self) -> Result<Vec<Rebuilt>, BackupError> {
         self.summary.shards().map(|shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() })).collect()
@@ -76,7 +111,9 @@ impl Backup {
         let of_shard = |shard: ShardId| {
             let files = ShardReader { backup: self, shard };
             match &self.contents {
-                Contents::Current(manifest) => files.lineage(manifest.files_of(shard)).map(Some),
+                Contents::Current(manifest) => {
+                    files.read(manifest, Slot::NEVER, |stored| files.lineage(stored)).map(Some)
+                }
                 Contents::Old(old) => Ok(old.lineage(shard.0, &files)?.map(records::lineage)),
             }
         };
@@ -99,7 +136,14 @@ impl Backup {
         for shard in self.summary.shards() {
             let files = ShardReader { backup: self, shard };
             let has_changed = match &self.contents {
-                Contents::Current(manifest) => files.replay(manifest, slot)?.1,
+                Contents::Current(manifest) => files.read(manifest, slot, |stored| {
+                    let mut has_changed = stored.files.checkpoint.image.applied.slot > slot;
+                    files.replay(manifest, stored, slot, |trail| {
+                        has_changed |= trail.has_changes();
+                        Ok(())
+                    })?;
+                    Ok(has_changed)
+                })?,
                 Contents::Old(old) => old.replay(shard.0, &files, slot.0)?.1,
             };
             if has_changed {
@@ -114,7 +158,10 @@ impl Backup {
         tracing::info!("rebuilding shard {} of the backup", shard.0);
         let files = ShardReader { backup: self, shard };
         let old = match &self.contents {
-            Contents::Current(manifest) => return Ok(files.replay(manifest, Slot::NEVER)?.0),
+            Contents::Current(manifest) => {
+                return files
+                    .read(manifest, Slot::NEVER, |it| files.replay(manifest, it, Slot::NEVER, |_| Ok(())));
+            }
             Contents::Old(old) => old,
         };
         let has_mark = self.summary.shard_map.shard_for(CardKey::DEMAND_FOR_PROOF.key()) == shard;
@@ -141,6 +188,29 @@ impl Backup {
         records::ledger(&old, &terms, *time)?.map_err(|misfit| BackupError::Misfit(shard, misfit))
     }
 
+    /// Replays a shard from a checkpoint that is not after the slot `watched`, and gives `take` the trail of each later entry. After a damaged
+    /// file it may `begin` again. `None` if the backup does not reach back so far, or is of an early format.
+    pub(crate) fn retrace<T>(
+        &self,
+        shard: ShardId,
+        watched: Slot,
+        begin: impl Fn() -> T,
+        take: impl Fn(&mut T, Trail) -> Result<(), BackupError>,
+    ) -> Result<Option<(T, Lineage)>, BackupError> {
+        let (Contents::Current(manifest), files) = (&self.contents, ShardReader { backup: self, shard })
+        else {
+            return Ok(None);
+        };
+        files.read(manifest, watched, |stored| {
+            if stored.files.checkpoint.image.applied.slot > watched {
+                return Ok(None);
+            }
+            let mut taken = begin();
+            let ledger = files.replay(manifest, stored, watched, |trail| take(&mut taken, trail))?;
+            Ok(Some((taken, ledger.lineage())))
+        })
+    }
+
     fn has_cards(&self, old: &legacy::Backup) -> Result<bool, BackupError> {
         if let Some(&known) = self.has_old_cards.get() {
             return Ok(known);
@@ -161,6 +231,13 @@ struct ShardReader<'a> {
     shard: ShardId,
 }
 
+/// A shard's list of files, and where they are.
+#[derive(Clone, Copy)]
+struct Stored<'a> {
+    files: &'a ShardFiles,
+    shelf: &'a Shelf,
+}
+
 impl legacy::Files for ShardReader<'_> {
     type Error = BackupError;
 
@@ -171,6 +248,25 @@ impl legacy::Files for ShardReader<'_> {
 }
 
 impl ShardReader<'_> {
+    /// Does `work` on the shard's files. A continuous backup has a choice of those, and prefers a checkpoint that is not after `by`.
+    fn read<T>(
+        &self,
+        manifest: &Manifest,
+        by: Slot,
+        mut work: impl FnMut(Stored) -> Result<T, BackupError>,
+    ) -> Result<T, BackupError> {
+        let Self { backup, shard } = *self;
+        match &backup.moment {
+            Some(moment) => {
+                moment.with_plan(shard, by, |plan| work(Stored { files: &plan.files, shelf: &plan.shelf }))
+            }
+            None => work(Stored {
+                files: manifest.files_of(shard),
+                shelf: &Shelf::new(backup.place.clone(), shard),
+            }),
+        }
+    }
+
     /// A small file can stand for much memory, and the budgets are only the backup's own word. So what the process has taken is
     /// checked after each file, or else the kernel would end it, or a node on the same machine.
     fn check_memory(&self, bytes: u64) -> Result<(), BackupError> {
@@ -186,10 +282,13 @@ impl ShardReader<'_> {
 
     fn for_each_entry(
         &self,
-        files: &ShardFiles,
+        Stored { files, shelf }: Stored,
         mut take: impl FnMut(&Entry) -> Result<(), BackupError>,
     ) -> Result<(), BackupError> {
-        read_all(&self.backup.place, self.shard, &files.segments).try_for_each(|segment| {
+        let (mut countdown, mut left) = (Countdown::from_now(), &files.segments[..]);
+        shelf.read_all(&files.segments).try_for_each(|segment| {
+            countdown.report(left, format_args!("to replay in shard {}", self.shard.0));
+            left = &left[1..];
             for entry in decode_segment(&segment?).map_err(|Malformed(what)| self.damaged(what))? {
                 if !entry.rules.is_known() {
                     return Err(BackupError::OtherRules(entry.rules));
@@ -200,22 +299,28 @@ impl ShardReader<'_> {
         })
     }
 
-    fn lineage(&self, files: &ShardFiles) -> Result<Lineage, BackupError> {
-        let image = &files.checkpoint.image;
+    fn lineage(&self, stored: Stored) -> Result<Lineage, BackupError> {
+        let image = &stored.files.checkpoint.image;
         let (mut lineage, mut epoch) = (*image.lineage, image.applied_epoch);
-        self.for_each_entry(files, |entry| {
+        self.for_each_entry(stored, |entry| {
             lineage.append(entry.point, entry.epoch != std::mem::replace(&mut epoch, entry.epoch));
             Ok(())
         })?;
         Ok(lineage)
     }
 
-    /// The shard's ledger, and whether the feed has any change of the entries after slot `watched`.
-    fn replay(&self, manifest: &Manifest, watched: Slot) -> Result<(Ledger, bool), BackupError> {
-        let files @ ShardFiles { end, witness, .. } = manifest.files_of(self.shard);
-        let (mut ledger, mut has_changed) = (self.load(manifest, files)?, false);
+    /// The shard's ledger. `take` gets the trail of each entry after slot `watched`.
+    fn replay(
+        &self,
+        manifest: &Manifest,
+        stored: Stored,
+        watched: Slot,
+        mut take: impl FnMut(Trail) -> Result<(), BackupError>,
+    ) -> Result<Ledger, BackupError> {
+        let files @ ShardFiles { end, witness, .. } = stored.files;
+        let mut ledger = self.load(manifest, stored)?;
         let mut witnessed: Option<Digest> = None;
-        self.for_each_entry(files, |entry| {
+        self.for_each_entry(stored, |entry| {
             if !ledger.can_go_on_with(entry) {
                 return Err(self.damaged("the log has a gap"));
             }
@@ -223,7 +328,7 @@ impl ShardReader<'_> {
                 ledger.leave_trails();
             }
             ledger.apply(entry, |_, _| {});
-            has_changed |= ledger.take_trails(usize::MAX).iter().any(Trail::has_changes);
+            ledger.take_trails(usize::MAX).into_iter().try_for_each(&mut take)?;
             if witness.is_some_and(|witness| witness.slot == entry.point.slot) {
                 witnessed = Some(ledger.state_digest());
             }
@@ -240,7 +345,7 @@ impl ShardReader<'_> {
         } else if witnessed != witness.map(|witness| witness.digest) {
             Err(self.damaged("the log does not lead to the state that the cluster had"))
         } else {
-            Ok((ledger, has_changed))
+            Ok(ledger)
         }
     }
 
@@ -254,7 +359,7 @@ impl ShardReader<'_> {
     fn load(
         &self,
         manifest: &Manifest,
-        ShardFiles { checkpoint, .. }: &ShardFiles,
+        Stored { files: ShardFiles { checkpoint, .. }, shelf }: Stored,
     ) -> Result<Ledger, BackupError> {
         let Self { backup, shard } = *self;
         self.check_memory(checkpoint.bytes())?;
@@ -273,9 +378,9 @@ impl ShardReader<'_> {
             &checkpoint.image,
         )
         .map_err(failed)?;
-        for (&key, part) in
-            checkpoint.image.parts.iter().zip(read_all(&backup.place, shard, &checkpoint.parts))
-        {
+        let (mut countdown, parts) = (Countdown::from_now(), shelf.read_all(&checkpoint.parts));
+        for (index, (&key, part)) in checkpoint.image.parts.iter().zip(parts).enumerate() {
+            countdown.report(&checkpoint.parts[index..], format_args!("to load in shard {}", shard.0));
             loader.add(key, &part?).map_err(failed)?;
             self.check_memory(net::host::resident_memory())?;
         }

@@ -2,25 +2,27 @@
 
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::time::{Duration, UNIX_EPOCH};
 use std::{env, fs};
 
-use admin::backup::{Backup, Rebuilt, Summary};
+use admin::backup::{Backup, Rebuilt, Summary, When};
 use anyhow::{Context, ensure};
 use archive::{BackupHistory, Notice};
 use config::{Cluster, Override};
 use harness::{Layout, LocalCluster};
 use place::Place;
 use tls::Role;
-use types::{Configuration, Currency, Epoch, Slot};
+use types::{Configuration, Currency, Epoch, Slot, UnixTime};
 
-use super::backup::report;
+use super::backup::{Moment, report};
 use super::request::parse_currency;
 use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
+use crate::output::date;
 
 const WAYS: &str = "\
 On one machine:
-  clockwork restore --from PLACE --dir D [--shards P] [--archive OLD/archive]
+  clockwork restore --from PLACE [--at TIME] --dir D [--shards P] [--archive OLD/archive]
   cp OLD/card.key D
   clockwork dev --dir D
   clockwork archive --cluster D/cluster.toml --after-restore    if you gave --archive
@@ -28,6 +30,7 @@ On several:
   clockwork init --no-configuration --hosts ...
   clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
   clockwork restore --from PLACE --configuration       once, when all voters run
+With a continuous backup, give each of those the same --at-slot.
 
 Whatever the old cluster did after the backup is not in the new one. Stop the old one first.";
 
@@ -37,6 +40,8 @@ pub struct Args {
     /// The backup: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
     from: String,
+    #[command(flatten)]
+    moment: Moment,
     /// Make a whole new cluster on this machine, in this new folder, for `clockwork dev` to run
     #[arg(long, group = "task")]
     dir: Option<PathBuf>,
@@ -75,7 +80,12 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let mut backup = Backup::open(Place::at(&args.from)?)?;
+    let mut backup = args.moment.open(&args.from)?;
+    let slot = backup.summary().slot;
+    ensure!(
+        args.dir.is_some() || !backup.is_continuous() || args.moment.when() != When::Latest,
+        "every machine must restore the same moment, and the latest may still move; give each of them --at-slot {slot}"
+    );
     backup.trust_replay_through = args.trust_replay_through.map(Slot);
     let (rebuilt, conclusion) = if let Some(folder) = &args.dir {
         let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder))?;
@@ -101,8 +111,27 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             format!("Restored {}, which can now start.", names(&cluster, nodes)),
         )
     };
-    report(backup.summary(), &rebuilt, &conclusion, args.json);
+    report(backup.summary(), &rebuilt, &[], &conclusion, args.json);
+    tracing::info!("{}", jump_from(backup.summary().time, UnixTime(0) + UNIX_EPOCH.elapsed()?));
     Ok(ExitCode::SUCCESS)
+}
+
+/// The operator should see the jump of ledger time before any process starts.
+fn jump_from(then: UnixTime, now: UnixTime) -> String {
+    let about = |span: Duration| humantime::format_duration(Duration::from_secs(span.as_secs()));
+    if now + Duration::from_secs(1) < then {
+        return format!(
+            "this machine's clock is {} behind the backup, so ledger time will stand still until then, and new IDs may be too \
+             old; set the clock before you start the cluster",
+            about(then - now)
+        );
+    }
+    format!(
+        "ledger time will jump forward by {}, to this machine's {}, and holds that end before then will expire; if that clock is \
+         wrong, set it before you start the cluster",
+        about(now - then),
+        date(now)
+    )
 }
 
 /// A failure takes the folder away again, so that the command can be repeated with other sizes.
@@ -136,9 +165,14 @@ impl Args {
     }
 }
 
+/// First adds to the `archive` what only the backup has, as the notice tells what is still missing then.
 pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow::Result<Notice> {
     let &Summary { cluster, slot, settings, .. } = backup.summary();
     let children = backup.summary().shards().skip(settings.shards.into()).collect();
+    // This host may be too small for that, which must not stop a restore.
+    backup
+        .fill(archive)
+        .unwrap_or_else(|error| tracing::warn!("cannot fill the archive from the backup: {error}"));
     let lineages = backup.lineages()?.unwrap_or_default();
     // If the archive cannot be read, posting the notice fails too, and says what to do.
     let end = archive::end_of(archive, cluster).ok().flatten();

@@ -157,11 +157,31 @@ fn an_archiver_that_caught_up_and_stopped_before_the_backup_leaves_no_gap() {
 }
 
 #[test]
-fn a_change_between_the_archivers_end_and_the_backup_is_a_gap_unless_the_old_cluster_closes_it() {
-    for is_closed in [false, true] {
+fn a_change_between_the_archivers_end_and_the_backup_is_added_from_its_log() {
+    for (of_restore, of_archiver) in [("--archive out", ""), ("", "--backup ../saved")] {
         let old = serving_with_a_feed();
         old.run("archive --to out --until-now").exits(0);
         old.decide("authorize --account 1 --amount 2").exits(0);
+        old.run("backup --to saved").exits(0);
+        old.run(&format!("restore --from saved --dir new {SIZES} {of_restore}")).exits(0);
+        assert!(!has_gap_in(&old, "new", of_archiver) && is_all_confirmed(&old));
+        wait_for_amounts(old.path(), &[2, 1000]);
+    }
+}
+
+#[test]
+fn a_change_that_only_a_backups_checkpoint_has_is_a_gap_unless_the_old_cluster_closes_it() {
+    for is_closed in [false, true] {
+        let mut old = Harness::started(&Layout::small(PAIR).with_feed().set("checkpoint_every", "64KiB"));
+        old.decide("open --account 9000 --balance 1000").exits(0);
+        old.run("archive --to out --until-now").exits(0);
+        let end = archive::end_of(&place_of(&old), old.cluster().id).unwrap().unwrap();
+        let ledger = "--accounts 2000 --opening-balance 1000 --limit 0 --profile-bytes 300";
+        old.run(&format!("load {ledger} --gateways 2 --rate 4000 --seconds 1")).exits(0);
+        for node in ["r0s0", "r1s0"] {
+            old.wait_until(node, "has a checkpoint", |it| it.checkpoint.is_some_and(|it| it.slot > end))
+                .unwrap();
+        }
         old.run("backup --to saved").exits(0);
         let ran = old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
         assert!(ran.stderr.contains("the backup may have later changes"), "{}", ran.stderr);

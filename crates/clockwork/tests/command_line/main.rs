@@ -5,6 +5,7 @@ mod archive;
 mod archive_notices;
 mod archive_terms;
 mod backup;
+mod backup_following;
 mod backup_to_s3;
 mod bad_input;
 mod changes;

@@ -22,7 +22,7 @@ use super::outage::Outage;
 use crate::backup::BackupError;
 
 /// Committed entries, and whether they are all that there were.
-pub(super) struct LogRange {
+pub struct LogRange {
     pub entries: Vec<Entry>,
     pub is_level: bool,
 }
@@ -31,7 +31,7 @@ pub(super) struct LogRange {
 type Sources = VecDeque<(String, Link<Address>)>;
 
 /// The replicas of one shard. Only the first is asked, until it fails or is slow.
-pub(super) struct BackupSources {
+pub struct BackupSources {
     shard: ShardId,
     replicas: Sources,
     /// The spares and nodes that may have replaced one of them.
@@ -92,7 +92,7 @@ impl BackupSources {
         self.splits.extend(scope.iter().flat_map(|scope| &scope.splits));
     }
 
-    pub fn outage_from_now(&self) -> Outage {
+    pub(super) fn outage_from_now(&self) -> Outage {
         Outage::from_now(self.shard, self.limits.longest_outage)
     }
 
@@ -101,19 +101,24 @@ impl BackupSources {
         &self.replicas[0].0
     }
 
+    /// How many replicas the shard should have.
+    pub fn count(&self) -> usize {
+        self.replicas.len()
+    }
+
     pub fn turn_to_next(&mut self) {
         self.replicas.rotate_left(1);
     }
 
     /// One replica may have published a checkpoint that a slower one has yet to compare (Rule 4). The oldest is no such one.
-    /// Says whether that is another replica than the first.
-    pub fn turn_to_oldest_checkpoint(&mut self) -> bool {
+    /// Those before the slot `first` are of no use. Says whether it is another replica than the one that was asked last.
+    pub fn turn_to_oldest_checkpoint(&mut self, first: Slot) -> bool {
         let (call, patience) =
             (PeerCall::BackupRead(self.shard, BackupReadRequest::Checkpoint), self.patience());
         let slots = self.replicas.iter_mut().enumerate().filter_map(|(place, (_, link))| {
             let began = Instant::now();
             match link.call_watching(&call, &mut || began.elapsed() <= patience) {
-                Ok(PeerReply::Transfer(TransferReply::Checkpoint(it))) => {
+                Ok(PeerReply::Transfer(TransferReply::Checkpoint(it))) if it.image.applied.slot >= first => {
                     Some((it.image.applied.slot, place))
                 }
                 _ => None,

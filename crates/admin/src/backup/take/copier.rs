@@ -8,14 +8,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use config::Size;
-use ledger::PartKey;
 use storage::{Checkpoint, PartId};
-use types::{Decided, Entry, Point, RulesVersion, Slot, UnixTime};
+use types::{Decided, Entry, Point, Slot, UnixTime};
 
-use super::PAUSE;
 use super::backup_sources::{BackupSources, LogRange};
-use crate::backup::files::Writer;
+use super::{Countdown, PAUSE, parts_in_order};
+use crate::backup::files::{Writer, has_record_to_come, memory_of};
 use crate::backup::{BackupError, ShardFiles};
 
 const SEGMENT_BYTES: usize = 2 << 20;
@@ -25,7 +23,6 @@ const MOST_STARTS: u32 = 10;
 const TIME_TO_RECORD: Duration = Duration::from_secs(2);
 /// A source on trial has this long to gain on its log.
 const TIME_TO_GAIN: Duration = Duration::from_secs(10);
-const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
 
 pub(super) struct Copier {
     backup_sources: BackupSources,
@@ -36,7 +33,7 @@ pub(super) struct Copier {
     is_source_on_trial: bool,
     /// When the log was first found not to be level, and the ledger time that it had reached.
     behind_since: Option<(Instant, UnixTime)>,
-    next_report: Instant,
+    countdown: Countdown,
 }
 
 /// What has been copied since the last start.
@@ -62,7 +59,7 @@ impl Copier {
             starts: 0,
             is_source_on_trial: false,
             behind_since: None,
-            next_report: Instant::now(),
+            countdown: Countdown::from_now(),
         }
     }
 
@@ -103,7 +100,7 @@ impl Copier {
         } else if is_level {
             thread::sleep(PAUSE);
         }
-        self.report(&draft);
+        self.countdown.report(&draft.missing, format_args!("to copy from {}", self.backup_sources.name()));
         self.draft = Some(draft);
         Ok(())
     }
@@ -122,17 +119,15 @@ impl Copier {
         if self.starts > MOST_STARTS + self.backup_sources.slow_calls() {
             return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
-        self.is_source_on_trial = self.starts == 1 && self.backup_sources.turn_to_oldest_checkpoint();
+        self.is_source_on_trial = self.starts == 1 && self.backup_sources.turn_to_oldest_checkpoint(Slot(0));
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
         let end = checkpoint.image.applied;
         tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());
-        // Profiles go last, as the next checkpoint will have most of them too.
-        let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
-        parts.sort_by_key(|(key, _)| matches!(key, PartKey::Profiles(_)));
-        let missing = parts.into_iter().rev().map(|(_, id)| id).filter(|&id| !self.writer.has(id)).collect();
+        let mut missing = parts_in_order(&checkpoint);
+        missing.retain(|&id| !self.writer.has(id));
         let files =
             ShardFiles { checkpoint, segments: Vec::new(), end, witness: None, last_records: Vec::new() };
-        self.next_report = Instant::now() + BETWEEN_REPORTS;
+        self.countdown = Countdown::from_now();
         Ok(Draft { files, missing, unwritten: Vec::new(), unwritten_bytes: 0, time: None, unrecorded: None })
     }
 
@@ -150,24 +145,16 @@ impl Copier {
             }
             (draft.files.end, draft.time) = (entry.point, Some(entry.time));
             draft.take_record_of(&entry);
-            if entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty()) {
+            if has_record_to_come(&entry) {
                 draft.unrecorded = Some(entry.point.slot);
             }
-            draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
+            draft.unwritten_bytes += memory_of(&entry);
             draft.unwritten.push(entry);
             if draft.unwritten_bytes >= SEGMENT_BYTES {
                 draft.write_segment(&mut self.writer)?;
             }
         }
         Ok(())
-    }
-
-    fn report(&mut self, draft: &Draft) {
-        if !draft.missing.is_empty() && self.next_report <= Instant::now() {
-            self.next_report = Instant::now() + BETWEEN_REPORTS;
-            let left = draft.missing.iter().map(|id| id.bytes()).sum::<u64>().next_multiple_of(1 << 20);
-            tracing::info!("{} are left to copy from {}", Size(left), self.backup_sources.name());
-        }
     }
 
     /// Follows the log up to `slot`, until a committed entry shows that nothing before it is still to come. False if it

@@ -13,6 +13,7 @@
 mod backup_sources;
 mod copier;
 mod outage;
+mod parts;
 
 use std::cell::RefCell;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
@@ -21,12 +22,13 @@ use std::time::{Duration, Instant};
 
 use client::{Client, Endpoints, Options, Reply};
 use config::Cluster;
-use tls::Role;
-use types::{ShardId, ShardMap, Slot};
+use tls::{Credentials, Role};
+use types::{HashKey, Settings, ShardId, ShardMap, Slot};
 
-use self::backup_sources::BackupSources;
+pub(super) use self::backup_sources::BackupSources;
 use self::copier::Copier;
 use self::outage::Outage;
+pub(super) use self::parts::{Countdown, parts_in_order};
 use crate::backup::files::Writer;
 use crate::backup::{BackupError, Manifest, Place};
 
@@ -45,10 +47,7 @@ pub struct Limits {
 
 /// Backs `cluster` up into an empty `place`.
 pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest, BackupError> {
-    let credentials = cluster.credentials_for(Role::Backup)?.watch()?;
-    if credentials.identity().role() != Role::Backup {
-        return Err(BackupError::WrongRole(credentials.identity().clone()));
-    }
+    let credentials = credentials_for(cluster)?;
     if !place.is_empty()? {
         return Err(BackupError::NotEmpty(place.to_string()));
     }
@@ -61,12 +60,7 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
             Writer::new(place.clone(), shard),
         )
     };
-    // The log must be replayed as it was decided, whatever the cluster file on this machine says.
-    let mut first_shard = BackupSources::of(cluster, ShardId(0), &credentials, limits);
-    let (hash_key, settings) = (first_shard.hash_key()?, first_shard.settings()?);
-    if settings.shards != cluster.grid.shards {
-        return Err(BackupError::OtherShards(settings.shards));
-    }
+    let (hash_key, settings) = ask_for_settings(cluster, &credentials, limits)?;
     place.claim()?;
     let mut copiers: Vec<Copier> = cluster.grid.first_shards().map(copier).collect();
     let mut map = ShardMap::new(hash_key, settings.shards);
@@ -99,6 +93,28 @@ pub fn take(cluster: &Cluster, place: &Place, limits: Limits) -> Result<Manifest
     };
     manifest.write_to(place)?;
     Ok(manifest)
+}
+
+pub(super) fn credentials_for(cluster: &Cluster) -> Result<Credentials, BackupError> {
+    let credentials = cluster.credentials_for(Role::Backup)?.watch()?;
+    if credentials.identity().role() != Role::Backup {
+        return Err(BackupError::WrongRole(credentials.identity().clone()));
+    }
+    Ok(credentials)
+}
+
+/// The log must be replayed as it was decided, whatever the cluster file on this machine says.
+pub(super) fn ask_for_settings(
+    cluster: &Cluster,
+    credentials: &Credentials,
+    limits: Limits,
+) -> Result<(HashKey, Settings), BackupError> {
+    let mut first_shard = BackupSources::of(cluster, ShardId(0), credentials, limits);
+    let (hash_key, settings) = (first_shard.hash_key()?, first_shard.settings()?);
+    if settings.shards != cluster.grid.shards {
+        return Err(BackupError::OtherShards(settings.shards));
+    }
+    Ok((hash_key, settings))
 }
 
 /// Adds a `copier` for each child that the others have come across. Returns whether there was any.

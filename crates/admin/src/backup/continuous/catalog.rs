@@ -1,0 +1,84 @@
+//! Which files a continuous backup has, as far as they have been listed.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use types::{ShardId, Split};
+
+use super::names::{Base, Id, Name, Opening, Segment, Span};
+
+/// The index, and the segments of some volumes. A summary stands for those of the others.
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    pub volumes: BTreeMap<Id, Opening>,
+    pub summaries: BTreeMap<Id, Span>,
+    /// A volume that has been listed is judged by this, and not by its summary.
+    pub listed: BTreeMap<Id, BTreeSet<Segment>>,
+    pub attempts: BTreeSet<Id>,
+    pub bases: BTreeMap<Id, Base>,
+    pub splits: BTreeSet<Split>,
+}
+
+impl Catalog {
+    pub fn add(&mut self, name: Name) {
+        match name {
+            Name::Volume(opening) => _ = self.volumes.insert(opening.id, opening),
+            Name::Summary(id, span) => _ = self.summaries.insert(id, span),
+            Name::Attempt(id) => _ = self.attempts.insert(id),
+            Name::Base(base) => _ = self.bases.insert(base.id, base),
+            Name::Split(split) => _ = self.splits.insert(split),
+            Name::Segment(segment) => _ = self.listed.entry(segment.volume).or_default().insert(segment),
+        }
+    }
+
+    pub fn remove(&mut self, name: Name) {
+        match name {
+            Name::Volume(opening) => _ = (self.volumes.remove(&opening.id), self.listed.remove(&opening.id)),
+            Name::Summary(id, _) => _ = self.summaries.remove(&id),
+            Name::Attempt(id) => _ = self.attempts.remove(&id),
+            Name::Base(base) => _ = self.bases.remove(&base.id),
+            Name::Split(split) => _ = self.splits.remove(&split),
+            Name::Segment(segment) => _ = self.listed.get_mut(&segment.volume).map(|it| it.remove(&segment)),
+        }
+    }
+
+    /// The volumes of which nothing is known until their folders are listed.
+    pub fn unsummarized(&self) -> impl Iterator<Item = Id> {
+        self.volumes.keys().copied().filter(|id| !self.summaries.contains_key(id))
+    }
+
+    /// The segments of a listed volume, in order. Those that have been packed into another are left out.
+    pub fn segments(&self, volume: Id) -> Vec<Segment> {
+        let mut segments: Vec<Segment> = Vec::new();
+        for &next in self.listed.get(&volume).into_iter().flatten() {
+            segments.pop_if(|last| last.span.after == next.span.after);
+            if segments.last().is_none_or(|last| last.span.last < next.span.last) {
+                segments.push(next);
+            }
+        }
+        segments
+    }
+
+    /// What a volume has. It is one span, unless a file is missing.
+    pub fn spans(&self, volume: Id) -> Vec<Span> {
+        if !self.listed.contains_key(&volume) {
+            return Vec::from_iter(self.summaries.get(&volume).copied());
+        }
+        let mut spans: Vec<Span> = Vec::new();
+        for Segment { span, .. } in self.segments(volume) {
+            let joined = spans.pop_if(|last| span.after <= last.last).map_or(span, |last| last.join(span));
+            spans.push(joined);
+        }
+        spans
+    }
+
+    /// The volumes that get no more segments, as their shards have later ones.
+    pub fn closed(&self) -> Vec<Id> {
+        let mut has_later = BTreeSet::new();
+        self.volumes.keys().rev().copied().filter(|id| !has_later.insert(id.shard)).collect()
+    }
+
+    /// The bases that were copied from a shard, oldest first.
+    pub fn bases_of(&self, shard: ShardId) -> impl DoubleEndedIterator<Item = Base> {
+        self.bases.values().copied().filter(move |base| base.id.shard == shard)
+    }
+}

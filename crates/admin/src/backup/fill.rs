@@ -1,0 +1,54 @@
+//! Filling the old cluster's archive up to a backup, which is usually ahead of it.
+//!
+//! An archive that lacks one change cannot vouch for any request from before the restore. The backup's log has the missing ones.
+
+use std::collections::BTreeSet;
+
+use archive::{ArchiveError, Filling, Limits, Writer};
+use ledger::Trail;
+use types::feed::Block;
+use types::{ShardId, Slot};
+
+use crate::backup::{Backup, BackupError, Place, Summary};
+
+/// An archiver that still runs begins a new term as it loses the cluster, and work that began before is then done again.
+const MOST_TRIES: usize = 5;
+
+impl Backup {
+    /// Adds what it can to the archive at `place`, if that is of the backup's cluster.
+    pub fn fill(&self, place: &Place) -> Result<(), BackupError> {
+        let &Summary { cluster, slot, .. } = self.summary();
+        if archive::end_of(place, cluster)?.is_none_or(|end| end >= slot) {
+            return Ok(());
+        }
+        let writer = Writer::open(place.clone(), cluster, Limits::default())?;
+        let (mut left, mut tries) = (BTreeSet::from_iter(self.summary().shards()), 1);
+        // A child has a track once its parent's has passed the cut.
+        while let Some((shard, end)) = writer.short_of(slot)?.into_iter().find(|it| left.contains(&it.0)) {
+            match self.fill_shard(&writer, shard, end) {
+                Err(BackupError::Archive(ArchiveError::Overtaken)) if tries < MOST_TRIES => tries += 1,
+                filled => _ = (filled?, left.remove(&shard)),
+            }
+        }
+        Ok(())
+    }
+
+    fn fill_shard(&self, writer: &Writer, shard: ShardId, end: Slot) -> Result<(), BackupError> {
+        tracing::info!("adding the changes of shard {} after slot {end} to the archive", shard.0);
+        let begin = || writer.fill(shard, self.summary().shard_map.splits());
+        let take = |filling: &mut Filling, trail: Trail| {
+            let mut block = Vec::new();
+            trail.encode(&mut block);
+            Ok(filling.take(&Block::take(&mut block.into()).expect("it was just made"))?)
+        };
+        let why_not = match self.retrace(shard, end, begin, take)? {
+            None => "the backup's log does not reach back to there",
+            Some((filling, lineage)) => match filling.commit(self.summary().slot, &lineage)? {
+                true => return Ok(()),
+                false => "the backup is of another history",
+            },
+        };
+        tracing::warn!("the archive of shard {} still ends at slot {end}, as {why_not}", shard.0);
+        Ok(())
+    }
+}

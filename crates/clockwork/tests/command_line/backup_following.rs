@@ -1,0 +1,303 @@
+//! A continuous backup through faults, and the moments that it restores.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::time::UNIX_EPOCH;
+
+use admin::backup::Progress;
+use archive::{Place, format_time};
+use check::{Class, Record};
+use harness::Layout;
+use harness::rig::Harness;
+use rustix::process::Signal;
+use serde_json::Value;
+use types::{Grid, Slot, UnixTime};
+
+use crate::archive::SIZES;
+use crate::backup::{LEDGER, SMALL, TRAFFIC, assert_remembers};
+use crate::backup_to_s3::Server;
+use crate::feed::read;
+use crate::split_readers::{archive_at, archived, layout, positions_through, split, started, under_load};
+use crate::support::{Background, CommandLine, PAIR, clockwork, clockwork_with, command, eventually};
+
+const FOLLOW: &str = "backup --to saved --follow";
+
+/// It takes a checkpoint every few thousand requests, and remembers requests for longer than a test takes.
+fn restless(layout: Layout) -> Layout {
+    layout.set("checkpoint_every", "256KiB").set("part_bytes", "16KiB").set("retry_window_millis", 600_000)
+}
+
+fn latest_in(saved: &Path) -> Option<Progress> {
+    Progress::read_from(&Place::at(saved.to_str().unwrap()).unwrap()).unwrap()
+}
+
+/// Waits until the backup in the folder `saved` has all that has been answered, and returns the slot of a read that came after that.
+fn catch_up(harness: &Harness, saved: &Path) -> u64 {
+    let slot = harness.decide("balance --account 1").json()["slot"].as_u64().unwrap();
+    eventually("the backup", || latest_in(saved).filter(|it| it.slot.0 >= slot));
+    slot
+}
+
+/// Returns the slot of the payment.
+fn pay(harness: &Harness, amount: u64) -> u64 {
+    let paid = harness.decide(&format!("authorize --account 1 --amount {amount}")).exits(0);
+    paid.json()["slot"].as_u64().unwrap()
+}
+
+fn balance_at(harness: &Harness, source: &str) -> Value {
+    let name = format!("new-{:x}", rand::random::<u32>());
+    harness.run(&format!("restore --from {source} --dir {name} --replicas 2 {SIZES}")).exits(0);
+    Harness::restored(&harness.path().join(name)).balance()
+}
+
+fn kept(harness: &Harness) -> Vec<[u64; 2]> {
+    let verified = harness.run("backup --verify saved --json").exits(0).json();
+    let ranges = verified["kept"].as_array().unwrap().iter();
+    ranges.map(|it| ["first", "last"].map(|end| it[end].as_u64().unwrap())).collect()
+}
+
+fn files_under(saved: &Path, folder: &str) -> Vec<PathBuf> {
+    let names = Place::at(saved.to_str().unwrap()).unwrap().list(folder).unwrap();
+    names.into_iter().map(|name| saved.join(name)).collect()
+}
+
+fn bases_in(saved: &Path) -> Vec<PathBuf> {
+    Vec::from_iter(
+        files_under(saved, "index").into_iter().filter(|it| it.to_str().unwrap().contains("index/base-")),
+    )
+}
+
+/// Follows a loaded cluster into `place`, whose files are in the folder `saved`, through kills of the follower, a failover and a split,
+/// until all of it dies. Then it restores the latest moment and two earlier ones.
+fn survives_everything(mut harness: Harness, place: &str, saved: &Path, variables: &[(&str, &str)]) {
+    let (folder, mut marks) = (&harness.path().to_owned(), Vec::new());
+    let follow = || {
+        Background::spawn(
+            folder,
+            &mut command(folder, &format!("backup --to {place} --follow"), variables),
+            None,
+        )
+    };
+    let mut history = under_load(&mut harness, |harness| {
+        let mut follower = follow();
+        marks.push(catch_up(harness, saved));
+        harness.run("archive --to out --until-now").exits(0);
+        follower.end_with(Signal::KILL);
+        follower = follow();
+        harness.kill("r0s0");
+        marks.push(catch_up(harness, saved));
+        harness.start("r0s0").unwrap();
+        split(harness, 0);
+        marks.push(catch_up(harness, saved));
+        follower.end_with(Signal::KILL);
+        follower = follow();
+        marks.push(catch_up(harness, saved));
+        harness.kill_everything();
+        assert!(follower.end_with(Signal::TERM).success(), "{}", follower.output());
+        // The backup never hears of the cluster again. That comes back only so that the load learns what became of its last requests.
+        harness.start_all().unwrap();
+    });
+    let feed = read(&harness, "--from start");
+    harness.kill_everything();
+    history.retain(|it| it.class() == Class::Decided && it.kind != check::Kind::READ);
+    history.sort_by_key(Record::position);
+
+    let run = |line: &str| clockwork_with(folder, line, variables).exits(0).json();
+    let verified = run(&format!("backup --verify {place} --json"));
+    let latest = verified["slot"].as_u64().unwrap();
+    assert!(latest >= marks[3] && verified["shards"] == 2, "{verified}");
+    assert_eq!(verified["kept"].as_array().unwrap().len(), 1, "it has no gap");
+    let [before_split, around_split] = [0, 1].map(|it| rand::random_range(marks[it]..=marks[it + 1]));
+    let moments = [(before_split, "--shards 2"), (around_split, ""), (latest, "--archive out")];
+    for (slot, options) in moments {
+        println!("restoring slot {slot}");
+        let at = if slot == latest { String::new() } else { format!("--at-slot {slot}") };
+        let restore = format!(
+            "restore --from {place} {at} --dir new{slot} {options} {SMALL} --set feed_bytes=4MiB --json"
+        );
+        assert_eq!(run(&restore)["slot"], slot);
+        let restored = Harness::restored(&folder.join(format!("new{slot}")));
+        assert_remembers(&Vec::from_iter(history.iter().filter(|it| it.slot <= slot)), restored.cluster());
+        if slot == latest {
+            restored.run("archive --to ../out --after-restore --until-now").exits(0);
+            let (archive, new) = (archive_at(&folder.join("out")), read(&restored, "--from start"));
+            let expected =
+                [positions_through(Slot(slot), &feed), positions_through(Slot::NEVER, &new)].concat();
+            assert!(archived(&archive).unwrap().1 == expected, "the archive has been filled from the log");
+            assert_eq!(archive.read(|view| view.coverage()).unwrap().since, None, "it has no gap");
+        }
+    }
+}
+
+#[test]
+fn every_moment_in_a_folder_has_just_its_answers_after_kills_a_failover_a_split_and_the_clusters_end() {
+    let harness = started(&restless(layout(1)));
+    let saved = &harness.path().join("saved");
+    survives_everything(harness, "saved", saved, &[]);
+}
+
+#[test]
+fn every_moment_in_a_bucket_has_just_its_answers_after_kills_a_failover_a_split_and_the_clusters_end() {
+    let harness = started(&restless(layout(1)));
+    let (server, saved) = (Server::start(harness.path()), &harness.path().join("buckets/vault/saved"));
+    survives_everything(harness, "s3://vault/saved", saved, &server.variables("secret"));
+}
+
+#[test]
+fn a_time_or_a_slot_chooses_the_moment_and_a_cut_outlives_its_backup() {
+    let harness = Harness::started(&Layout::small(Grid::new(2, 2)));
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    let first = pay(&harness, 1);
+    let between = format_time(UnixTime(0) + UNIX_EPOCH.elapsed().unwrap());
+    catch_up(&harness, saved);
+    let second = pay(&harness, 20);
+    catch_up(&harness, saved);
+    assert!(follower.end_with(Signal::TERM).success());
+
+    assert_eq!(balance_at(&harness, &format!("saved --at {between}")), 999);
+    assert_eq!(balance_at(&harness, &format!("saved --at-slot {}", second - 1)), 999);
+    assert_eq!(balance_at(&harness, &format!("saved --at-slot {second}")), 979);
+    let [[oldest, latest]] = kept(&harness)[..] else { panic!("it has no gap") };
+    let up_to_latest = format!("a restore is possible up to slot {latest}");
+    harness.run("backup --verify saved --at 2100-01-01").fails_with(&up_to_latest);
+    harness.run(&format!("backup --verify saved --at-slot {}", latest + 1)).fails_with(&up_to_latest);
+    harness
+        .run("backup --verify saved --at 2020-01-01")
+        .fails_with(&format!("next moment that it has is slot {oldest}"));
+    harness.run("restore --from saved --name r0s0").fails_with(&format!("--at-slot {latest}"));
+
+    harness.run(&format!("backup --cut saved --at-slot {first}")).exits(0);
+    fs::rename(saved.join(format!("cuts/{first}")), harness.path().join("cut")).unwrap();
+    fs::remove_dir_all(saved).unwrap();
+    assert_eq!(balance_at(&harness, "cut"), 999);
+    harness.run("backup --verify cut --at 2027-01-01").fails_with("no continuous backup");
+    harness.run("backup --to cut --follow").fails_with("not empty");
+}
+
+#[test]
+fn a_missing_or_damaged_file_says_up_to_when_a_restore_is_possible() {
+    let harness = Harness::serving();
+    let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    for amount in 1..=4 {
+        pay(&harness, amount);
+        catch_up(&harness, saved);
+    }
+    assert!(follower.end_with(Signal::TERM).success());
+    let latest = kept(&harness)[0][1];
+    let mut segments = files_under(saved, "log");
+    let after = |file: &PathBuf| {
+        file.file_name().unwrap().to_str().unwrap().split('-').next().unwrap().parse::<u64>().unwrap()
+    };
+    segments.sort_by_key(after);
+    for file in segments[1..].iter().filter(|it| after(it) < latest).take(20) {
+        let whole = fs::read(file).unwrap();
+        let mut flipped = whole.clone();
+        flipped[whole.len() / 2] ^= 4;
+        fs::write(file, flipped).unwrap();
+        let altered = harness.run("backup --verify saved").fails_with("has been altered").stderr;
+        fs::remove_file(file).unwrap();
+        let missing = harness
+            .run(&format!("restore --from saved --dir new {SIZES}"))
+            .fails_with("lacks the log")
+            .stderr;
+        let offer = |said: &str| said.rsplit("--at-slot ").next().unwrap().trim().parse::<u64>().unwrap();
+        assert!(offer(&altered) == offer(&missing) && offer(&missing) <= after(file), "{altered}{missing}");
+        harness.run(&format!("backup --verify saved --at-slot {}", offer(&missing))).exits(0);
+        harness.run(&format!("backup --verify saved --at-slot {}", offer(&missing) + 1)).exits(1);
+        fs::write(file, whole).unwrap();
+    }
+    assert_eq!(balance_at(&harness, "saved"), 990);
+}
+
+#[test]
+fn an_accepted_loss_is_never_joined_to_what_it_gave_up() {
+    let mut harness = Harness::serving();
+    let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    let mut lost = 0;
+    harness.lose_what(|harness| {
+        lost = pay(harness, 20);
+        catch_up(harness, saved);
+    });
+    pay(&harness, 300);
+    follower.wait_for("a loss was accepted");
+    catch_up(&harness, saved);
+    assert_eq!(balance_at(&harness, "saved"), 700);
+    assert_eq!(balance_at(&harness, &format!("saved --at-slot {lost}")), 980);
+}
+
+#[test]
+fn a_follower_that_is_overtaken_leaves_a_gap_and_begins_again() {
+    let harness = Harness::started(&restless(Layout::small(PAIR)).set("log_bytes", "4MiB"));
+    let load = |seconds| {
+        harness
+            .run(&format!("load {LEDGER} --gateways 4 --rate 20000 --seconds {seconds} --settle-seconds 90"))
+            .exits(0)
+    };
+    load(1);
+    let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    let before = catch_up(&harness, saved);
+    follower.signal(Signal::STOP);
+    // Each request takes over 32 bytes of the log.
+    let mut decided = 0.0;
+    while decided < f64::from(1 << 18) {
+        let line = format!("load {LEDGER} --gateways 4 --rate 40000 --seconds 2 --settle-seconds 90 --json");
+        decided += 2.0 * harness.run(&line).exits(0).json()["decided_per_s"].as_f64().unwrap();
+    }
+    follower.signal(Signal::CONT);
+    follower.wait_for("the nodes have overwritten their log");
+    let after = catch_up(&harness, saved);
+    let [[_, end], [start, _]] = kept(&harness)[..] else { panic!("it has one gap") };
+    assert!(before <= end && start <= after && latest_in(saved).unwrap().last_gap.is_some());
+    let in_gap = harness.run(&format!("backup --verify saved --at-slot {}", end + 1));
+    in_gap.fails_with(&format!("possible up to slot {end}")).fails_with(&format!("is slot {start}"));
+}
+
+#[test]
+fn old_moments_expire_and_a_damaged_base_is_passed_over() {
+    let harness = Harness::started(&restless(Layout::small(PAIR)));
+    let load = || harness.run(&format!("load {LEDGER} {TRAFFIC} --seconds 2 --settle-seconds 90")).exits(0);
+    let follow = |keep| Background::start(harness.path(), &format!("{FOLLOW} --keep {keep}"));
+    let (mut follower, saved) = (follow("1d"), &harness.path().join("saved"));
+    let first = catch_up(&harness, saved);
+    while bases_in(saved).len() < 2 {
+        load();
+    }
+    let second = catch_up(&harness, saved);
+    assert!(follower.end_with(Signal::TERM).success());
+    let (whole, bases) = (harness.run("backup --verify saved --json").exits(0).json(), bases_in(saved));
+    let slot_of =
+        |base: &&PathBuf| base.to_str().unwrap().rsplit('-').nth(2).unwrap().parse::<u64>().unwrap();
+    let newest = bases.iter().max_by_key(slot_of).unwrap();
+    fs::write(newest, "damage").unwrap();
+    let passed_over = harness.run("backup --verify saved --json").exits(0);
+    assert!(passed_over.stderr.contains("another base") && passed_over.json()["rebuilt"] == whole["rebuilt"]);
+    fs::remove_file(newest).unwrap();
+
+    let (mut follower, old_files) = (follow("2s"), files_under(saved, "log"));
+    while old_files.iter().chain(&bases).any(|file| file.exists()) {
+        load();
+    }
+    assert!(follower.end_with(Signal::TERM).success());
+    let [[oldest, latest]] = kept(&harness)[..] else { panic!("it has no gap") };
+    assert!(second < oldest && latest - oldest >= 2_000, "{oldest} to {latest}");
+    harness.run(&format!("backup --verify saved --at-slot {oldest}")).exits(0);
+    harness.run(&format!("backup --verify saved --at-slot {first}")).fails_with("no earlier moment");
+}
+
+#[test]
+fn a_second_follower_takes_over_and_another_cluster_is_refused() {
+    let (harness, other) = (Harness::serving(), Harness::serving());
+    let (mut first, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    clockwork(other.path(), &format!("backup --follow --to {}", saved.display()))
+        .fails_with("another cluster");
+    let _second = Background::start(harness.path(), FOLLOW);
+    first.wait_for("another follower has taken over");
+    pay(&harness, 7);
+    catch_up(&harness, saved);
+    assert_eq!((balance_at(&harness, "saved"), kept(&harness).len()), (993.into(), 1));
+}
