@@ -1,7 +1,8 @@
 //! Asking whichever replica of a shard will answer, at a set rate.
 //!
 //! A replica whose reply is slow is left for the next, which may be faster. Once all have had their turn the time for a reply
-//! doubles, so the backup ends up with about the fastest, however slow that is.
+//! doubles, so the backup ends up with about the fastest, however slow that is. One whose replies come in time, but that falls behind
+//! its log, is left as [`Paces`] says.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -10,15 +11,16 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use config::{Address, Cluster};
-use net::Link;
+use net::{Link, Terms};
 use protocol::{BackupReadRequest, TransferReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
 use tls::Credentials;
-use types::{Entry, HashKey, Scope, Settings, ShardId, Slot, Split};
+use types::{Entry, HashKey, Scope, Settings, ShardId, Slot, Split, UnixTime};
 
 use super::Limits;
 use super::outage::Outage;
+use super::paces::Paces;
 use crate::backup::BackupError;
 
 /// Committed entries, and whether they are all that there were.
@@ -41,15 +43,29 @@ pub struct BackupSources {
     /// The time for a reply, before any has been slow.
     first_patience: Duration,
     slow_calls: u32,
+    paces: Paces<String>,
+    slow_turns: usize,
+    began: Instant,
     splits: BTreeSet<Split>,
 }
 
 impl BackupSources {
     pub fn of(cluster: &Cluster, shard: ShardId, credentials: &Credentials, limits: Limits) -> Self {
+        Self::waiting(PEER_TERMS.timeout, cluster, shard, credentials, limits)
+    }
+
+    /// The same, but a replica is left once it has been silent for the `timeout`.
+    pub fn waiting(
+        timeout: Duration,
+        cluster: &Cluster,
+        shard: ShardId,
+        credentials: &Credentials,
+        limits: Limits,
+    ) -> Self {
+        let terms = Terms { timeout, ..PEER_TERMS };
         let link = |id| {
             let node = cluster.node(id);
-            let link =
-                Link::new(node.transfer.clone(), cluster.identity_of(id), PEER_TERMS, credentials.clone());
+            let link = Link::new(node.transfer.clone(), cluster.identity_of(id), terms, credentials.clone());
             (node.name.clone(), link)
         };
         let mut replicas: VecDeque<_> = cluster.grid.search_order(shard).into_iter().map(link).collect();
@@ -66,13 +82,16 @@ impl BackupSources {
             next_call: Instant::now(),
             first_patience: PEER_TERMS.timeout,
             slow_calls: 0,
+            paces: Paces::new(),
+            slow_turns: 0,
+            began: Instant::now(),
             splits: BTreeSet::new(),
         }
     }
 
-    /// How often it has given up a reply that was still coming.
-    pub fn slow_calls(&self) -> u32 {
-        self.slow_calls
+    /// How often it has left a replica for being slow. Going round them more than once does not count.
+    pub fn slow_sources(&self) -> u32 {
+        self.slow_calls + self.slow_turns.min(self.count()) as u32
     }
 
     fn patience(&self) -> Duration {
@@ -106,13 +125,22 @@ impl BackupSources {
         self.replicas.len()
     }
 
+    /// Asks the process of this name next, if it is one of them.
+    pub fn turn_to(&mut self, name: &str) {
+        if let Some(place) = self.others.iter().position(|(other, _)| other == name) {
+            self.others.rotate_left(place);
+            self.exchange_first();
+        }
+        self.replicas.rotate_left(self.replicas.iter().position(|(other, _)| other == name).unwrap_or(0));
+    }
+
     pub fn turn_to_next(&mut self) {
         self.replicas.rotate_left(1);
     }
 
     /// One replica may have published a checkpoint that a slower one has yet to compare (Rule 4). The oldest is no such one.
-    /// Those before the slot `first` are of no use. Says whether it is another replica than the one that was asked last.
-    pub fn turn_to_oldest_checkpoint(&mut self, first: Slot) -> bool {
+    /// Those before the slot `first` are of no use.
+    pub fn turn_to_oldest_checkpoint(&mut self, first: Slot) {
         let (call, patience) =
             (PeerCall::BackupRead(self.shard, BackupReadRequest::Checkpoint), self.patience());
         let slots = self.replicas.iter_mut().enumerate().filter_map(|(place, (_, link))| {
@@ -126,7 +154,6 @@ impl BackupSources {
         });
         let oldest = slots.min().map_or(0, |(_, place)| place);
         self.replicas.rotate_left(oldest);
-        oldest > 0
     }
 
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
@@ -173,7 +200,24 @@ impl BackupSources {
         let entries = log_range.iter().flat_map(|log_range| &log_range.entries);
         self.learn(entries.clone().next_back().and_then(Entry::scope).as_ref());
         self.spend(entries.map(|entry| entry.body.len()).sum());
+        log_range.iter().for_each(|range| self.weigh(range));
         Ok(log_range)
+    }
+
+    /// Turns to a better replica, if the one that has brought this `range` is slower than its log.
+    fn weigh(&mut self, range: &LogRange) {
+        let name = self.name().to_owned();
+        let Some(last) = range.entries.last().filter(|_| !range.is_level) else {
+            return self.paces.note_level(&name);
+        };
+        let others = self.replicas.iter().skip(1).map(|(other, _)| other.clone());
+        if let Some(better) =
+            self.paces.note_behind(&name, self.began.elapsed(), last.time - UnixTime(0), others)
+        {
+            tracing::info!("{name} falls behind its own log, so the copy goes on from {better}");
+            self.turn_to(&better);
+            self.slow_turns += 1;
+        }
     }
 
     /// The first is down or slow, or has hung up because it is no replica. Another process may have its place by now.

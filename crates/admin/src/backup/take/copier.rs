@@ -21,18 +21,12 @@ const SEGMENT_BYTES: usize = 2 << 20;
 const MOST_STARTS: u32 = 10;
 /// An idle shard takes a tenth of a second, which is no outage.
 const TIME_TO_RECORD: Duration = Duration::from_secs(2);
-/// A source on trial has this long to gain on its log.
-const TIME_TO_GAIN: Duration = Duration::from_secs(10);
 
 pub(super) struct Copier {
     backup_sources: BackupSources,
     writer: Writer,
     draft: Option<Draft>,
     starts: u32,
-    /// Whether the source was chosen for its older checkpoint, which it may have because it is weaker.
-    is_source_on_trial: bool,
-    /// When the log was first found not to be level, and the ledger time that it had reached.
-    behind_since: Option<(Instant, UnixTime)>,
     countdown: Countdown,
 }
 
@@ -52,15 +46,7 @@ struct Draft {
 
 impl Copier {
     pub fn new(backup_sources: BackupSources, writer: Writer) -> Self {
-        Self {
-            backup_sources,
-            writer,
-            draft: None,
-            starts: 0,
-            is_source_on_trial: false,
-            behind_since: None,
-            countdown: Countdown::from_now(),
-        }
+        Self { backup_sources, writer, draft: None, starts: 0, countdown: Countdown::from_now() }
     }
 
     pub fn sources(&self) -> &BackupSources {
@@ -86,11 +72,6 @@ impl Copier {
             return Ok(());
         };
         self.append(&mut draft, entries)?;
-        if self.is_source_on_trial && self.falls_behind(draft.time.filter(|_| !is_level)) {
-            tracing::info!("{} falls behind its own log", self.backup_sources.name());
-            self.backup_sources.turn_to_next();
-            return Ok(());
-        }
         if is_level && let Some(id) = draft.missing.pop() {
             let Some(part) = self.backup_sources.part(id)? else { return Ok(()) };
             self.writer.write(part)?;
@@ -105,21 +86,14 @@ impl Copier {
         Ok(())
     }
 
-    /// Whether the log has lately come more slowly than it grows. It has `reached` that ledger time, unless it is level.
-    fn falls_behind(&mut self, reached: Option<UnixTime>) -> bool {
-        let (Some(reached), Some((since, from))) = (reached, self.behind_since) else {
-            self.behind_since = reached.map(|time| (Instant::now(), time));
-            return false;
-        };
-        since.elapsed() > TIME_TO_GAIN && reached - from < since.elapsed()
-    }
-
     fn start(&mut self) -> Result<Draft, BackupError> {
         self.starts += 1;
-        if self.starts > MOST_STARTS + self.backup_sources.slow_calls() {
+        if self.starts > MOST_STARTS + self.backup_sources.slow_sources() {
             return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
-        self.is_source_on_trial = self.starts == 1 && self.backup_sources.turn_to_oldest_checkpoint(Slot(0));
+        if self.starts == 1 {
+            self.backup_sources.turn_to_oldest_checkpoint(Slot(0));
+        }
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
         let end = checkpoint.image.applied;
         tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());

@@ -13,6 +13,7 @@
 mod backup_sources;
 mod copier;
 mod outage;
+mod paces;
 mod parts;
 
 use std::cell::RefCell;

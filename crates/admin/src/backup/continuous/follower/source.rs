@@ -1,47 +1,64 @@
 //! Asking a shard for as long as it takes, wherever its replicas have moved to meanwhile.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use server::PEER_TERMS;
 use types::ShardId;
 
 use super::{Run, Trouble};
 use crate::backup::take::BackupSources;
 use crate::backup::{BackupError, Limits};
 
-/// After so long without an answer, the cluster file is read again.
-const BETWEEN_LOOKS_AT_THE_FILE: Duration = Duration::from_millis(1_500);
+/// A replica that is frozen must not hold the backup up for long.
+const SHORT_SILENCE: Duration = Duration::from_secs(1);
+/// After so long without an answer, every replica gets the usual time, and the cluster file is read again.
+const OUTAGE: Duration = Duration::from_millis(1_500);
+/// That lasts for this long, in case all of them are far away.
+const PATIENT_FOR: Duration = Duration::from_secs(30);
 
 pub(super) struct Source<'a> {
     run: &'a Run,
     file: config::Follower,
     limits: Limits,
+    patient_since: Option<Instant>,
     pub replicas: BackupSources,
 }
 
 impl<'a> Source<'a> {
     pub fn of(run: &'a Run, shard: ShardId, bytes_per_s: u64) -> Self {
-        let (mut file, limits) =
-            (run.cluster.follow(), Limits { bytes_per_s, longest_outage: BETWEEN_LOOKS_AT_THE_FILE });
-        let replicas = BackupSources::of(file.look(), shard, &run.credentials, limits);
-        Self { run, file, limits, replicas }
+        let (mut file, limits) = (run.cluster.follow(), Limits { bytes_per_s, longest_outage: OUTAGE });
+        let replicas = BackupSources::waiting(SHORT_SILENCE, file.look(), shard, &run.credentials, limits);
+        Self { run, file, limits, patient_since: None, replicas }
     }
 
     pub fn ask<T>(
         &mut self,
         mut call: impl FnMut(&mut BackupSources) -> Result<T, BackupError>,
     ) -> Result<T, BackupError> {
+        if self.patient_since.take_if(|since| since.elapsed() > PATIENT_FOR).is_some() {
+            self.link_again(SHORT_SILENCE);
+        }
         let mut trouble = Trouble::default();
         loop {
             match call(&mut self.replicas) {
                 Err(BackupError::ShardDown(shard, why)) if !self.run.is_over() => {
                     trouble.warn(&format_args!("shard {} does not answer ({why})", shard.0));
-                    if let Some(cluster) = self.file.look_for_change() {
-                        self.replicas = BackupSources::of(cluster, shard, &self.run.credentials, self.limits);
+                    if self.patient_since.replace(Instant::now()).is_none()
+                        || self.file.look_for_change().is_some()
+                    {
+                        self.link_again(PEER_TERMS.timeout);
                     }
                 }
                 done => return done,
             }
         }
+    }
+
+    fn link_again(&mut self, timeout: Duration) {
+        let (shard, last) = (self.replicas.shard(), self.replicas.name().to_owned());
+        self.replicas =
+            BackupSources::waiting(timeout, self.file.look(), shard, &self.run.credentials, self.limits);
+        self.replicas.turn_to(&last);
     }
 
     /// Whether the cluster file now names an archive or an archiver.
