@@ -123,8 +123,10 @@ fn hear_edges(terms: Terms) -> mpsc::SyncSender<(TcpStream, Session)> {
     edges
 }
 
-/// Answers one call, and returns whether the stream goes on. The number is that of its arrival among the guests.
-type Answer = Box<dyn Fn(&mut Connection, IpAddr, &Guests, u64) -> Result<bool, NetError> + Send + Sync>;
+/// Answers one call, and returns whether the stream goes on. The number is that of its arrival among the guests, and the flag says
+/// whether it has called before.
+type Answer =
+    Box<dyn Fn(&mut Connection, IpAddr, &Guests, u64, bool) -> Result<bool, NetError> + Send + Sync>;
 
 /// One service, and those who are using it.
 struct ServicePool {
@@ -139,23 +141,33 @@ impl ServicePool {
         max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
-        let answer = Box::new(move |connection: &mut Connection, host, guests: &Guests, arrival| {
-            let role = connection.session().peer().identity().role();
-            let is_reader = matches!(role, Role::Backup | Role::Settlement);
-            let request = connection.receive_request()?;
-            if is_reader && !guests.begin_read(arrival) {
-                return Ok(false);
-            }
-            let Some(reply) = handler(connection.session(), request) else { return Ok(false) };
-            connection.send(&reply)?;
-            if is_reader {
-                let speaks = connection.greeting().speaks;
-                versions::note_reader(connection.session().peer().identity().name(), host, speaks);
-                connection.release_memory();
-                guests.end_read(arrival);
-            }
-            Ok(true)
-        });
+        let answer =
+            Box::new(move |connection: &mut Connection, host, guests: &Guests, arrival, has_called: bool| {
+                let role = connection.session().peer().identity().role();
+                let is_reader = matches!(role, Role::Backup | Role::Settlement);
+                let request = connection.receive_request()?;
+                if is_reader && !guests.begin_read(arrival) {
+                    return Ok(false);
+                }
+                // A reader may get every account, so the log names it once for each stream.
+                if is_reader && !has_called {
+                    let what = if role == Role::Backup { "backs the ledger up" } else { "reads the feed" };
+                    tracing::info!(
+                        event = "read",
+                        "{} at {host} {what}",
+                        connection.session().peer().identity()
+                    );
+                }
+                let Some(reply) = handler(connection.session(), request) else { return Ok(false) };
+                connection.send(&reply)?;
+                if is_reader {
+                    let speaks = connection.greeting().speaks;
+                    versions::note_reader(connection.session().peer().identity().name(), host, speaks);
+                    connection.release_memory();
+                    guests.end_read(arrival);
+                }
+                Ok(true)
+            });
         Arc::new(Self { terms, answer, guests: Guests::new(max_connections) })
     }
 
@@ -178,7 +190,7 @@ impl ServicePool {
         };
         let begin = move || {
             let (host, connection) = visit.unless_failed(greet())?;
-            let conversation = Conversation { connection, host, visit };
+            let conversation = Conversation { connection, host, visit, has_called: false };
             let has_called = conversation.connection.has_unread();
             room.seat(if has_called { conversation.attend()? } else { conversation });
             Some(())
@@ -213,6 +225,7 @@ struct Conversation {
     connection: Box<Connection>,
     host: IpAddr,
     visit: Visit,
+    has_called: bool,
 }
 
 impl AsFd for Conversation {
@@ -229,6 +242,7 @@ impl Caller for Conversation {
             self.host,
             &pool.guests,
             *arrival,
+            std::mem::replace(&mut self.has_called, true),
         ))? {
             if !self.connection.has_unread() {
                 return Some(self);

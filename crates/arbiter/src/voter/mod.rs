@@ -124,6 +124,12 @@ impl Port {
         }
         let reply = match message {
             ToVoter::Requests(requests) if requests.len() <= MOST_REQUESTS => {
+                // The lines about each record do not say who asked for it.
+                let is_swap = |request: &&register::Request| matches!(request.ask, register::Ask::Accept(..));
+                if let Some(swap) = requests.iter().find(is_swap).filter(|_| caller.role() == Role::Operator)
+                {
+                    tracing::info!("{caller} asks to change the record of {:?}", swap.chain);
+                }
                 let guard = Guard { cluster: self.cluster.id, grid: self.outlook.grid() };
                 let replies = self.store.handle(
                     &requests,

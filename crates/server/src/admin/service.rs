@@ -92,7 +92,10 @@ impl AdminService {
                 in_use: net::versions::in_use(),
                 older_readers: net::versions::older_readers(),
             })),
-            Request::FindSuccessor => self.ask(Order::FindSuccessor).map(|()| Reply::Done),
+            Request::FindSuccessor => {
+                tracing::info!("{operator} asks this node to find a successor");
+                self.ask(Order::FindSuccessor).map(|()| Reply::Done)
+            }
             Request::Space => Some(Reply::Space(Space {
                 host_memory: net::host::host_memory(),
                 free_memory: net::host::free_memory(),
@@ -123,7 +126,11 @@ impl AdminService {
                 Some(Reply::Done)
             }
             Request::SetLeaving(is_leaving) => {
-                *self.leaving_since.lock().ok()? = is_leaving.then(Instant::now);
+                let before =
+                    std::mem::replace(&mut *self.leaving_since.lock().ok()?, is_leaving.then(Instant::now));
+                if is_leaving && before.is_none_or(|it| it.elapsed() >= LEAVING_FOR) {
+                    tracing::info!("{operator} says that this process is about to leave");
+                }
                 Some(Reply::Done)
             }
             Request::IsLeaving => Some(Reply::IsLeaving(
