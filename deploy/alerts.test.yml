@@ -889,6 +889,44 @@ tests:
               summary: "The archive is over two minutes behind, or cannot be read"
               runbook: docs/operating/runbook.md#clockworkarchivebehind
 
+  - name: fires when the backup stands still or its follower is down, but not while it follows
+    interval: 15s
+    input_series:
+      - series: clockwork_backup_restorable_timestamp_seconds{job="clockwork", instance="a"}
+        values: 0x80
+      - series: clockwork_backup_restorable_timestamp_seconds{job="clockwork-well", instance="b"}
+        values: 0+15x80
+      - series: up{job="clockwork-backup", instance="c"}
+        values: 0x80
+    alert_rule_test:
+      - { alertname: ClockworkBackupBehind, eval_time: 15s, exp_alerts: [] }
+      - { alertname: ClockworkNotServing, eval_time: 4m, exp_alerts: [] }
+      - alertname: ClockworkBackupBehind
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations: &backup-behind
+              summary: "The continuous backup is over 30 s behind, or its follower is down"
+              runbook: docs/operating/runbook.md#clockworkbackupbehind
+          - exp_labels: { job: clockwork-backup, severity: warning }
+            exp_annotations: *backup-behind
+
+  - name: fires for an hour after a gap in the backup
+    interval: 1m
+    input_series:
+      - series: clockwork_backup_gap_timestamp_seconds{job="clockwork", instance="a"}
+        values: 0x4 60x80
+    alert_rule_test:
+      - { alertname: ClockworkBackupGap, eval_time: 3m, exp_alerts: [] }
+      - { alertname: ClockworkBackupGap, eval_time: 65m, exp_alerts: [] }
+      - alertname: ClockworkBackupGap
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: warning }
+            exp_annotations:
+              summary: "Some moments of the last hour cannot be restored"
+              runbook: docs/operating/runbook.md#clockworkbackupgap
+
   - name: fires when a file of the archive stays broken, but not if it is written again
     interval: 15s
     input_series:

@@ -1,5 +1,5 @@
 # Alert rules for Prometheus. Give each cluster's nodes, spares and routers a job of their own, whose name begins with "clockwork".
-# Its voters, edges and archivers may be in that job, or in other such jobs.
+# Its voters, edges, archivers and backups may be in that job, or in other such jobs.
 # Critical means that payments are failing, or that one more failure stops them with no way to fail over.
 groups:
   - name: clockwork
@@ -14,10 +14,11 @@ groups:
                 or label_replace(clockwork_voter_chains, "role", "voter", "", "")
                 or label_replace(clockwork_edge_ready, "role", "edge", "", "")
                 or label_replace(clockwork_archive_complete_timestamp_seconds, "role", "archive", "", "")
+                or label_replace(clockwork_backup_certificate_expiry_timestamp_seconds, "role", "backup", "", "")
             ) * time()
               or on (job, instance) topk by (job, instance) (1, last_over_time(clockwork:role[1d]))
               or on (job, instance) 0 * group by (job, instance, role) (
-                label_replace(up{job=~"clockwork.*-(voter|edge|archive)s?"}, "role", "$1", "job", ".*-(voter|edge|archive)s?")
+                label_replace(up{job=~"clockwork.*-(voter|edge|archive|backup)s?"}, "role", "$1", "job", ".*-(voter|edge|archive|backup)s?")
               )
           ) and on (job, instance) up
 
@@ -25,7 +26,7 @@ groups:
         expr: clockwork_voter_chains unless clockwork_voter_chains_named < clockwork_voter_chains
 
       - alert: ClockworkNotServing
-        # A job that has had only voters, edges or archivers is no cluster, whatever its name.
+        # A job that has had only voters, edges, archivers or backups is no cluster, whatever its name.
         expr: |
           count by (job) (up{job=~"clockwork.*"})
             unless count by (job) (clockwork_ready * clockwork_entry_point == 1)
@@ -358,6 +359,24 @@ groups:
           summary: "The archive has a missing or damaged file that has not been written again"
           runbook: docs/operating/runbook.md#clockworkarchivedamaged
 
+      - alert: ClockworkBackupBehind
+        # Nodes repeat what the follower last told them, and so show its age. A follower that is down shows nothing in its own job.
+        expr: |
+          time() - max by (job) (clockwork_backup_restorable_timestamp_seconds) > 30
+            or count by (job) (clockwork:role{role="backup"}) unless count by (job) (clockwork_backup_restorable_timestamp_seconds)
+        for: 30s
+        labels: { severity: warning }
+        annotations:
+          summary: "The continuous backup is over 30 s behind, or its follower is down"
+          runbook: docs/operating/runbook.md#clockworkbackupbehind
+
+      - alert: ClockworkBackupGap
+        expr: time() - max by (job) (clockwork_backup_gap_timestamp_seconds > 0) < 3600
+        labels: { severity: warning }
+        annotations:
+          summary: "Some moments of the last hour cannot be restored"
+          runbook: docs/operating/runbook.md#clockworkbackupgap
+
       - alert: ClockworkNoEdgeReady
         expr: count by (job) (clockwork:role{role="edge"}) unless count by (job) (clockwork_edge_ready == 1)
         for: 15s
@@ -396,6 +415,7 @@ groups:
           (
             clockwork_certificate_expiry_timestamp_seconds or clockwork_voter_certificate_expiry_timestamp_seconds
               or clockwork_edge_certificate_expiry_timestamp_seconds or clockwork_archive_certificate_expiry_timestamp_seconds
+              or clockwork_backup_certificate_expiry_timestamp_seconds
           ) - time() < 30 * 86400
         labels: { severity: warning }
         annotations:

@@ -19,3 +19,6 @@ scrape_configs:
   - job_name: clockwork-archive
     static_configs:
       - targets: ["archive0.example.com:7406", "archive1.example.com:7406"]
+  - job_name: clockwork-backup
+    static_configs:
+      - targets: ["backup0.example.com:7407"]

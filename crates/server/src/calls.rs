@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 use tls::{Credentials, Role, Session};
 use types::{ArbiterReply, ArbiterRequest, Grid, NodeId, ShardId};
 
+use crate::backups::{self, Restorable};
 use crate::directory::{Directory, TransferPort};
 use crate::inbox::{Inbox, Input};
 use crate::keys::Keys;
@@ -63,12 +64,14 @@ pub enum PeerCall {
     Transfer(PeerRequest),
     /// For state or committed slots, which only a backup may ask for in this way.
     BackupRead(ShardId, BackupReadRequest),
+    /// To note how far a continuous backup has got. Release 0.4 hangs up on it.
+    BackupReached(Restorable),
 }
 
 /// What it gets back.
 #[derive(Serialize, Deserialize)]
 pub enum PeerReply {
-    /// The keys are in use.
+    /// The keys are in use, or the news is noted.
     Done,
     /// What the protocol replies.
     Transfer(TransferReply),
@@ -233,6 +236,10 @@ fn answer(
         PeerCall::BackupRead(shard, request) if caller.role() == Role::Backup && !me.is_router() => inbox
             .ask(CALL_TIMEOUT, |responder| Input::BackupRead(shard, request, responder))
             .map(PeerReply::Transfer),
-        PeerCall::BackupRead(..) => None,
+        PeerCall::BackupReached(latest) if caller.role() == Role::Backup => {
+            backups::note(latest);
+            Some(PeerReply::Done)
+        }
+        PeerCall::BackupRead(..) | PeerCall::BackupReached(_) => None,
     }
 }

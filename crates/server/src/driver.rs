@@ -523,6 +523,7 @@ impl Driver {
             faults: self.faults.clone(),
             lacks_revocation_list: false,
             earlier_corruption: self.process.earlier_corruption(),
+            backup: crate::backups::latest(),
         }
     }
 }

@@ -18,6 +18,7 @@
 
 mod addresses;
 pub mod admin;
+mod backups;
 mod calls;
 mod clock;
 mod datagrams;
@@ -41,6 +42,7 @@ mod start;
 mod threads;
 mod versions;
 
+pub use backups::Restorable;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use start::run;

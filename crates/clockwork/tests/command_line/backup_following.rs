@@ -1,6 +1,8 @@
 //! A continuous backup through faults, and the moments that it restores.
 
 use std::fs;
+use std::io::{self, Write};
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
@@ -18,7 +20,9 @@ use crate::backup::{LEDGER, SMALL, TRAFFIC, assert_remembers};
 use crate::backup_to_s3::Server;
 use crate::feed::read;
 use crate::split_readers::{archive_at, archived, layout, positions_through, split, started, under_load};
-use crate::support::{Background, CommandLine, PAIR, clockwork, clockwork_with, command, eventually};
+use crate::support::{
+    Background, CommandLine, PAIR, clockwork, clockwork_with, command, eventually, status_when,
+};
 
 const FOLLOW: &str = "backup --to saved --follow";
 
@@ -300,4 +304,44 @@ fn a_second_follower_takes_over_and_another_cluster_is_refused() {
     pay(&harness, 7);
     catch_up(&harness, saved);
     assert_eq!((balance_at(&harness, "saved"), kept(&harness).len()), (993.into(), 1));
+}
+
+#[test]
+fn status_and_the_metrics_show_the_latest_moment_even_after_the_follower_has_died() {
+    let harness = Harness::serving();
+    assert!(harness.run("status --json").json()["backup"].is_null());
+    let mut follower = Background::start(harness.path(), FOLLOW);
+    let paid = pay(&harness, 1);
+    status_when(harness.path(), "the backup", |status| status["backup"]["slot"].as_u64() >= Some(paid));
+    follower.end_with(Signal::KILL);
+    let shown = status_when(harness.path(), "service", |it| it["serving"] == true)["backup"]["slot"]
+        .as_u64()
+        .unwrap();
+    harness.run(&format!("backup --verify saved --at-slot {shown}")).exits(0);
+    harness.run("status").says("The backup can be restored up to slot");
+    let mut stream = TcpStream::connect(harness.cluster().nodes[0].metrics.to_string()).unwrap();
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+    assert!(io::read_to_string(stream).unwrap().contains("\nclockwork_backup_restorable_timestamp_seconds "));
+}
+
+#[test]
+fn the_logs_name_whoever_takes_a_backup_reads_the_feed_or_changes_a_record() {
+    let harness = started(&layout(1));
+    let count =
+        |names: &[&str], text| names.iter().map(|name| harness.count_in_log(name, text)).sum::<usize>();
+    let nodes = ["r0s0", "r1s0"];
+    for (line, text) in [
+        ("backup --to saved", "the backup `backup` at 127.0.0.1 backs the ledger up"),
+        ("feed --from start --until-now", "the settlement `settlement` at 127.0.0.1 reads the feed"),
+    ] {
+        assert_eq!(count(&nodes, text), 0);
+        harness.run(line).exits(0);
+        eventually("a line", || (count(&nodes, text) > 0).then_some(()));
+        assert!(count(&nodes, text) < 10, "one for each stream, and not for each call");
+    }
+    split(&harness, 0);
+    let voters = ["arbiter0", "arbiter1", "arbiter2"];
+    eventually("a line", || {
+        (count(&voters, "the operator `operator` asks to change the record") > 0).then_some(())
+    });
 }

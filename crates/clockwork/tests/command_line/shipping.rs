@@ -19,6 +19,8 @@ const ROUTER: &str = "clockwork-router@.service";
 const ARBITER: &str = "clockwork-arbiter@.service";
 const EDGE: &str = "clockwork-edge.service";
 const ARCHIVE: &str = "clockwork-archive.service";
+const BACKUP: &str = "clockwork-backup.service";
+const DRILL: &str = "clockwork-backup-drill.service";
 
 /// The unit, with this build for its program and `etc` for its configuration.
 fn unit(name: &str, etc: &Path) -> String {
@@ -32,7 +34,7 @@ fn start(name: &str, instance: &str, etc: &Path) -> Background {
     // Tests listen on loopback alone, at any free port.
     let text = unit(name, etc).replace("%i", instance);
     let text = text.replace("/var/lib/clockwork", etc.to_str().unwrap());
-    let text = ["8443", "8583", "7405", "7406"]
+    let text = ["8443", "8583", "7405", "7406", "7407"]
         .iter()
         .fold(text, |text, port| text.replace(&format!("0.0.0.0:{port}"), "127.0.0.1:0"));
     let values = |key: &'static str| text.lines().filter_map(move |line| line.strip_prefix(key));
@@ -49,7 +51,7 @@ fn start(name: &str, instance: &str, etc: &Path) -> Background {
 #[test]
 fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() {
     let folder = tempfile::tempdir().unwrap();
-    for name in [NODE, SPARE, ROUTER, ARBITER, EDGE, ARCHIVE] {
+    for name in [NODE, SPARE, ROUTER, ARBITER, EDGE, ARCHIVE, BACKUP, DRILL] {
         let file = folder.path().join(name.replace('@', "@r0s0"));
         fs::write(&file, unit(name, folder.path())).unwrap();
         let analyze = |words: &[&str]| {
@@ -85,6 +87,10 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
     eventually("the archive", || {
         clockwork(etc, "lookup --archive archive --account 1").stdout.contains("open").then_some(())
     });
+    let mut follower = start(BACKUP, "", etc);
+    status_when(etc, "the backup", |status| status["backup"]["slot"].is_u64());
+    start(DRILL, "", etc).wait_for("It is whole, and can be restored");
+    assert!(follower.end_with(Signal::TERM).success());
     assert!(archiver.end_with(Signal::TERM).success());
     assert!(edge.end_with(Signal::TERM).success());
     second.end_with(Signal::TERM);

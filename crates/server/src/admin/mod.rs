@@ -82,6 +82,9 @@ pub struct Report<S> {
     /// In how many files the members that it no longer has had found corruption.
     #[serde(default)]
     pub earlier_corruption: u64,
+    /// What a continuous backup's follower has told it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub backup: Option<crate::Restorable>,
 }
 
 impl ProcessReport {
@@ -158,6 +161,7 @@ impl ProcessReport {
             faults,
             lacks_revocation_list,
             earlier_corruption,
+            backup,
         } = self;
         let status = status?;
         Some(Report {
@@ -178,6 +182,7 @@ impl ProcessReport {
             faults,
             lacks_revocation_list,
             earlier_corruption,
+            backup,
         })
     }
 }

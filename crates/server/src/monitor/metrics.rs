@@ -61,6 +61,7 @@ impl Subject<'_> {
             self.health(&mut page);
             self.device(&mut page);
         }
+        self.report.backup.iter().for_each(|backup| backup.render(&mut page));
         page.finish()
     }
 

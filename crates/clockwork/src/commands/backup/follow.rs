@@ -11,7 +11,7 @@ use net::host::Priority;
 use net::http::{self, Response};
 use net::metrics::Exposition;
 use place::Place;
-use types::UnixTime;
+use types::Slot;
 
 use crate::output::{date, say};
 use crate::stop::Stop;
@@ -38,7 +38,7 @@ pub fn run(
             .spawn(move || http::serve(listener, move |path| page(&watch, path)))?;
     }
     follower.follow(|| stop.is_asked())?;
-    match watch.progress() {
+    match Some(watch.latest()).filter(|it| it.slot > Slot(0)) {
         Some(latest) => {
             say!("The backup can be restored up to slot {}, at {}.", latest.slot, date(latest.time))
         }
@@ -51,14 +51,9 @@ fn page(watch: &Watch, path: &str) -> Response {
     if path != "/metrics" {
         return Response::text(Response::NOT_FOUND, "try /metrics");
     }
-    let (mut page, progress) = (Exposition::default(), watch.progress());
+    let mut page = Exposition::default();
     page.versions();
-    let seconds = |time: Option<UnixTime>| time.map_or(0.0, |it| it.millis() as f64 / 1e3);
-    let help =
-        "What the cluster's clocks said at the latest moment that can be restored, or 0 if there is none";
-    page.gauge("backup_restorable_timestamp_seconds", help, seconds(progress.map(|it| it.time)));
-    let help = "When the latest gap between the kept moments began, or 0 if there is none";
-    page.gauge("backup_gap_timestamp_seconds", help, seconds(progress.and_then(|it| it.last_gap)));
+    watch.latest().render(&mut page);
     let expires = watch.credentials().certificate().expires.duration_since(UNIX_EPOCH).unwrap_or_default();
     page.gauge(
         "backup_certificate_expiry_timestamp_seconds",

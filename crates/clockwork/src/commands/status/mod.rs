@@ -2,6 +2,7 @@
 //! voters have a quorum, and every process can use its revocation list.
 
 mod archivers;
+mod backups;
 mod copies;
 mod edges;
 mod extremes;
@@ -206,6 +207,7 @@ impl<'a> Overview<'a> {
             "voters": self.voters_to_json(),
             "edges": self.edges.iter().map(Edge::to_json).collect::<Vec<_>>(),
             "archivers": self.archiving.as_ref().map(Archiving::to_json).unwrap_or_default(),
+            "backup": self.backup_to_json(),
             "notes": self.notes(),
         })
     }
@@ -235,10 +237,11 @@ impl<'a> Overview<'a> {
         let unused = usize::from(grid.spares).saturating_sub(in_children);
         let spares = (grid.spares > 0).then(|| format!("; {} of {unused} spares standing by", ready.count()));
         format!(
-            "Cluster {}: {} serving{}",
+            "Cluster {}: {} serving{}{}",
             self.cluster.id,
             parts.into_iter().flatten().collect::<Vec<_>>().join(", "),
-            spares.unwrap_or_default()
+            spares.unwrap_or_default(),
+            self.line_on_backup()
         )
     }
 
@@ -370,6 +373,7 @@ impl<'a> Overview<'a> {
         notes.extend(
             self.edges.iter().filter_map(|it| Some(format!("{}: {}", it.config.name, it.trouble.as_ref()?))),
         );
+        notes.extend(self.notes_on_backup());
         notes.extend(self.archiving.iter().flat_map(Archiving::notes));
         notes
     }

@@ -12,6 +12,7 @@ const MOST_LARGE_CARDS = 3;
 const MOST_CARDS = 32;
 /** Nodes refuse payments at 1. The alert has the same limit. */
 const MOST_UNARCHIVED = 0.25;
+const BACKUP_BEHIND_SECONDS = 30;
 const TONES = { serving: "good", standby: "good", witness: "busy", joining: "busy", fetching: "busy", sealed: "busy", draining: "busy", "out of reach": "busy" };
 const STAGES = {
   recovering: () => "Reading its own disk",
@@ -114,6 +115,14 @@ function showArchive(scrapes) {
   const worst = Math.max(...scrapes.map((scrape) => scrape.value("feed_unarchived_ratio") ?? -Infinity));
   const words = worst >= 1 ? "Archive behind, payments refused" : `${percent(worst)} of the feed unarchived`;
   say(find("#archive"), worst >= 0 ? words : "", worst > MOST_UNARCHIVED ? "bad" : "good");
+}
+
+/** A continuous backup's follower tells a few nodes how far it has got. */
+function showBackup(scrapes) {
+  const most = (name) => Math.max(...scrapes.map((scrape) => scrape.value(name) ?? -Infinity));
+  const latest = most("backup_restorable_timestamp_seconds");
+  const words = latest > 0 ? `Restorable to ${new Date(latest * 1000).toISOString().slice(0, 19).replace("T", " ")} UTC` : "Backup not yet restorable";
+  say(find("#backup"), latest >= 0 ? words : "", Date.now() / 1000 - latest > BACKUP_BEHIND_SECONDS ? "bad" : "good");
 }
 
 function showTraffic(moments) {
@@ -288,6 +297,7 @@ for (;;) {
   showServices(find("#voters"), "voter", voters, Math.floor(voters.length / 2) + 1);
   showServices(find("#edges"), "edge", edges, 1);
   if (grid.has_archiver) showArchive(scrapes);
+  showBackup(scrapes);
   showTraffic(moments);
   processes.forEach(showProcess);
   await round;

@@ -8,6 +8,7 @@
 
 mod bases;
 mod log;
+mod news;
 mod source;
 mod upkeep;
 
@@ -20,6 +21,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use config::Cluster;
 use place::Creation;
+use server::Restorable;
 use tls::Credentials;
 use types::{ShardId, Slot};
 
@@ -55,9 +57,9 @@ pub struct Follower(Arc<Run>);
 pub struct Watch(Arc<Run>);
 
 impl Watch {
-    /// What the place says, once some moment can be restored.
-    pub fn progress(&self) -> Option<Progress> {
-        *self.0.progress.lock().unwrap()
+    /// What the place says.
+    pub fn latest(&self) -> Restorable {
+        self.0.latest()
     }
 
     /// Those that it asks the cluster with.
@@ -135,6 +137,7 @@ impl Follower {
     pub fn follow(self, is_stopped: impl Fn() -> bool) -> Result<(), BackupError> {
         let (run, mut writers) = (&self.0, BTreeMap::new());
         run.spawn("upkeep".into(), upkeep::keep_up);
+        news::start(run);
         let mut trouble = Trouble::default();
         while !is_stopped() && !run.is_over() {
             let survey = run.survey_afresh();
@@ -201,6 +204,12 @@ impl Run {
 
     fn is_over(&self) -> bool {
         self.is_over.load(Relaxed)
+    }
+
+    fn latest(&self) -> Restorable {
+        let progress = self.progress.lock().unwrap().map(|it| (it.slot, it.time, it.last_gap));
+        let (slot, time, last_gap) = progress.unwrap_or_default();
+        Restorable { slot, time, last_gap }
     }
 
     fn expect_no_successor(&self) -> Result<(), BackupError> {
