@@ -8,6 +8,7 @@
 
 use std::fmt;
 use std::ops::{Add, Range, Sub};
+use std::sync::LazyLock;
 
 use serde::{Deserialize, Serialize};
 
@@ -72,6 +73,10 @@ pub(super) enum Found {
     /// No write of this log can have left it so. That includes zeros.
     Garbled,
 }
+
+/// What follows the checksum of a [blank](Ring::blank) sector.
+const BLANK: [u8; SECTOR - 4] = [u8::MAX; _];
+static BLANK_CRC: LazyLock<u32> = LazyLock::new(|| crc_fast::crc32_iscsi(&BLANK));
 
 /// The shape of one log, fixed when it is made.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -153,12 +158,15 @@ impl Ring {
     }
 
     pub(super) fn examine(self, position: LogPosition, sector: &Sector) -> Found {
+        // A start reads the whole ring, most of which is often blank.
+        if sector[4..] == BLANK && sector[..4] == (*BLANK_CRC ^ self.salt).to_le_bytes() {
+            return Found::Stale;
+        }
         match self.claim(sector) {
             Some((own, batch)) if own == position => Found::Current(batch),
             Some((own, _)) if own.0 % self.bytes != position.0 % self.bytes => Found::Garbled,
             Some((own, _)) if own < position => Found::Stale,
             Some(_) => Found::Overwritten,
-            None if sector[4] == u8::MAX && *sector == self.blank() => Found::Stale,
             None => Found::Garbled,
         }
     }
