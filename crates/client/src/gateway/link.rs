@@ -79,6 +79,8 @@ struct Session {
     pongs: Option<Box<Patience>>,
     /// Whether a pong has come and no answer since. The node is then waiting for its shard, and more pings would only load it.
     is_stalled: bool,
+    /// Whether requests were unanswered when the last ping left. The pong to any other ping says nothing of them.
+    was_pinged_for_answers: bool,
     period: Duration,
     first_send_window: Moment,
 }
@@ -96,6 +98,7 @@ impl Session {
             silences,
             pongs: None,
             is_stalled: false,
+            was_pinged_for_answers: false,
             period,
             first_send_window,
         }
@@ -220,7 +223,7 @@ impl Link {
             }
             (ToGateway::Pong, State::Ready(session)) => {
                 self.backoff = Backoff::default();
-                session.is_stalled = session.unanswered > 0;
+                session.is_stalled = session.was_pinged_for_answers && session.unanswered > 0;
                 if let Some(took) = session.lag.ping_age(now) {
                     session.pongs.get_or_insert_default().observe(now, took);
                 }
@@ -291,6 +294,7 @@ impl Link {
             session.quiet_since = now;
         }
         if !session.lag.awaits_pong() {
+            session.was_pinged_for_answers = session.unanswered > 0;
             session.lag.handle_ping(now);
             ToNode::Ping.encode(&mut self.outbox);
         }
@@ -348,6 +352,10 @@ impl Link {
 
     pub fn is_usable(&self) -> bool {
         self.session().is_some_and(|session| session.serving && session.strikes < STRIKES)
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.session().is_some_and(|session| session.strikes >= STRIKES)
     }
 
     pub fn is_suspected(&self) -> bool {

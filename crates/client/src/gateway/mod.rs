@@ -200,6 +200,7 @@ impl<T> Gateway<T> {
     pub fn advance(&mut self, now: Moment) {
         self.requests.advance(now);
         self.watch_links(now);
+        self.requests.end_refused(|id| self.links[id].is_silent());
         self.shun_laggards(now);
         self.manage_fallback();
         self.choose_nodes(now);

@@ -41,6 +41,8 @@ pub struct Requests<T> {
     /// Nearly every request is answered in time, so a new one gets no timer. This is the earliest deadline of
     /// those that came since the timers were last made afresh, which is when they are made afresh again.
     untimed_due: Moment,
+    /// Places whose request may be one that `is_refused`.
+    refused: Vec<Tag>,
     completions: VecDeque<Completion<T>>,
 }
 
@@ -69,6 +71,8 @@ struct Live<T> {
     failed_on: Option<LinkId>,
     /// Whether an attempt was answered `unknown`, or lost with its connection.
     in_doubt: bool,
+    /// Whether one node has refused it, and it waits for the word of another.
+    is_refused: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +102,7 @@ impl<T> Requests<T> {
             queue: VecDeque::new(),
             timers: BinaryHeap::new(),
             untimed_due: NEVER,
+            refused: Vec::new(),
             completions: VecDeque::new(),
         }
     }
@@ -153,6 +158,7 @@ impl<T> Requests<T> {
             last_rest_millis: 0,
             failed_on: None,
             in_doubt: false,
+            is_refused: false,
         });
         self.live += 1;
         self.untimed_due = self.untimed_due.min(deadline);
@@ -221,6 +227,8 @@ impl<T> Requests<T> {
         if is_refused && may_have_landed && !live.in_doubt {
             // The other node has most likely only paused, and will refuse it too. Until then it could only end as `unknown`.
             live.deadline = live.deadline.min(now + self.patience);
+            live.is_refused = true;
+            self.refused.push(tag);
             self.set_timer(tag);
         } else if !is_worth_retrying {
             self.complete(tag, answer, Some(node));
@@ -231,6 +239,22 @@ impl<T> Requests<T> {
             self.set_timer(tag);
         }
         Ok(())
+    }
+
+    /// Ends each request that one node has refused, once all others that have it have used up the gateway's patience.
+    pub fn end_refused(&mut self, is_silent: impl Fn(LinkId) -> bool) {
+        for tag in mem::take(&mut self.refused) {
+            let Place { live: Some(Live { is_refused: true, .. }), sent_to, .. } =
+                self.places[tag.0 as usize]
+            else {
+                continue;
+            };
+            if !sent_to.is_empty() && sent_to.iter().all(&is_silent) {
+                self.complete(tag, Answer::undecided(Outcome::UNKNOWN), None);
+            } else {
+                self.refused.push(tag);
+            }
+        }
     }
 
     /// Notes that the attempts on `link` will never be answered.

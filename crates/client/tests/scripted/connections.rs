@@ -55,6 +55,20 @@ fn a_silent_node_loses_its_requests_to_the_standby_after_twelve_milliseconds() {
 }
 
 #[test]
+fn the_pong_to_a_ping_from_before_a_request_does_not_put_that_off() {
+    let mut world = World::new(2, 1);
+    world.nodes[0].is_frozen = true;
+    world.run(millis(1_000));
+    world.submit(1, millis(1_000));
+    world.nodes[0].is_frozen = false;
+    world.run(millis(0));
+    assert_eq!((world.nodes[0].pings, world.nodes[0].ids()), (1, vec![1]));
+    world.nodes[0].is_frozen = true;
+    world.run(millis(12));
+    assert_eq!(world.nodes[1].ids(), [1]);
+}
+
+#[test]
 fn a_node_without_a_standby_keeps_its_requests_for_sixty_milliseconds() {
     let mut world = World::new(2, 1);
     world.crash(1);

@@ -83,6 +83,19 @@ fn a_refusal_is_unknown_while_another_node_has_the_request_and_stands_once_both_
 }
 
 #[test]
+fn a_refused_request_waits_for_a_silent_node_only_until_that_has_had_all_the_patience() {
+    let mut world = World::new(2, 1);
+    world.nodes[0].is_frozen = true;
+    world.submit(1, millis(1_000));
+    world.run(millis(12));
+    world.answer(1, 1, Outcome::INVALID);
+    world.run(millis(47));
+    assert_eq!(world.outcomes(), []);
+    world.run(millis(1));
+    assert_eq!(world.outcomes(), [(1, Outcome::UNKNOWN)]);
+}
+
+#[test]
 fn a_late_answer_is_not_taken_for_a_later_requests() {
     let mut world = World::new(2, 1);
     world.submit(1, millis(5));
