@@ -1,6 +1,7 @@
 //! Numbers from a peer or the arbiter that would overflow a node's arithmetic.
 
 use storage::{Done, Recovery};
+use types::planted::{Bug, plant};
 use types::{
     ArbiterReply, ClusterId, Configuration, Grid, HashKey, MachineTime, Moment, NodeId, Point, Settings,
     Slot, Tuning, UnixTime,
@@ -67,6 +68,31 @@ fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
         let mut actions = std::iter::from_fn(|| node.poll_action());
         assert!(actions.any(|action| matches!(action, Action::Stop(fatal) if fatal == why)));
     }
+}
+
+#[test]
+fn rule_7_a_peer_with_another_configuration_of_the_same_epoch_is_not_heard() {
+    let is_heard = |keys: [u8; 2]| {
+        let [mut receiver, mut sender] = [0, 1].map(|me| {
+            let (mut node, key) = (started(NodeId(me)), HashKey::new([keys[usize::from(me)]; 16]));
+            let configuration = Configuration::genesis(CLUSTER, types::ShardId(0), Settings::default(), key);
+            let clocks = vec![MachineTime::fresh(9, NOW.wall)];
+            node.handle_arbiter(
+                NOW,
+                ArbiterReply::Current { configuration, clocks, version_in_use: Default::default() },
+            );
+            node.advance(NOW, || true);
+            node
+        });
+        let mut datagram = Vec::new();
+        sender.poll_datagram(NOW, &mut datagram).expect("a heartbeat is due");
+        let Ok((Header::Frame(header), _)) = Header::decode(&datagram) else { panic!("it is a frame") };
+        receiver.handle_frame(NOW, NodeId(1), header, &[]).unwrap();
+        receiver.peers.heard(sender.id()).is_some()
+    };
+    assert_eq!([is_heard([7, 7]), is_heard([7, 8])], [true, false]);
+    plant(Some(Bug::CompareOnlyEpochs));
+    assert!(is_heard([7, 8]));
 }
 
 #[test]

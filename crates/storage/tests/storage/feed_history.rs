@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use storage::{Checkpoint, Disk, Done, Job, MemoryDisk, Store};
 use types::feed::{Block, Call, Reply};
+use types::planted::{Bug, plant};
 use types::{Configuration, Ended, Epoch, Point, Slot};
 
 use crate::feed::{ask, feed_and_checkpoint, open, repair_from, start};
@@ -76,6 +77,20 @@ fn blocks_past_a_cut_are_set_aside_when_a_checkpoint_is_copied_even_through_a_po
         assert_eq!(served(&rig), served(&survivor), "seed {seed}");
         assert!(has_set_aside(&disk));
     }
+}
+
+#[test]
+fn the_planted_bug_serves_blocks_past_a_cut() {
+    let has_only_what_was_kept = |bug| {
+        let disk = MemoryDisk::new(0);
+        let ((rig, cut), (survivor, _)) = (replica(&disk, 1, 15), replica(&MemoryDisk::new(0), 2, 30));
+        let ended = vec![Ended { epoch: Epoch(1), cut, loss: None }];
+        plant(bug);
+        let rig = start(&disk, prepare_copy(&rig.store, &survivor, ended));
+        plant(None);
+        served(&rig) == served(&survivor)[..KEPT]
+    };
+    assert_eq!([None, Some(Bug::FeedKeepsWhatWasGivenUp)].map(has_only_what_was_kept), [true, false]);
 }
 
 #[test]

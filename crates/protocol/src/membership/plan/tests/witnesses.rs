@@ -1,6 +1,7 @@
 //! Which witness and which recruit a plan prefers. That the lists are safe is for the model to show.
 
 use types::NodeId;
+use types::planted::plant;
 
 use super::*;
 
@@ -99,6 +100,20 @@ fn what_an_epoch_commits_without_answering_releases_no_replica() {
     failover.report(SPARES[1]).log_from = Slot(100);
     assert_eq!(failover.witness(), Some(SPARES[1]));
     assert_eq!(failover.next().unwrap().retired, [(ReplicaId(1), at(100))].into());
+}
+
+#[test]
+fn rule_18_a_silent_retired_replica_stays_listed_when_a_witness_has_skipped_to_what_it_has() {
+    let mut failover = Failover::new();
+    failover.configuration.members = [ReplicaId(0), SPARES[0]].map(|it| (it, NAMED)).into();
+    failover.configuration.retired.insert(ReplicaId(1), at(100));
+    failover.configuration.bases.insert(SPARES[0], Slot(100));
+    failover.heard.get_mut(&SPARES[0]).unwrap().incarnation = NAMED;
+    failover.report(SPARES[0]).standing = sealed(110).unwrap();
+    failover.report(SPARES[0]).on_every_replica = Some(at(105));
+    assert_eq!(failover.next().unwrap().retired, [(ReplicaId(1), at(105))].into());
+    plant(Some(Bug::IgnoreWhatReplicasHave));
+    assert_eq!(failover.next().unwrap().retired, [].into());
 }
 
 #[test]
