@@ -61,8 +61,11 @@ pub struct Timing {
     pub hung: Duration,
     /// The same for a disk's jobs that no answer waits for, and that give way to the log (5 s).
     pub stuck_job: Duration,
-    /// The longest that a sequencer keeps a request waiting so that a joiner can catch up (500 ms).
+    /// The longest that a sequencer keeps a request waiting so that a joiner can catch up (250 ms). The request must still be
+    /// decided within a deadline of twice that.
     pub delay_for_joiners: Duration,
+    /// The same for a lone member, whose answers are on one disk until the joiner is in (1.5 s).
+    pub lone_delay_for_joiners: Duration,
     /// A copy slows down when its source's commits take this much longer than they did before.
     pub late_for_copy: Duration,
     /// But never so far that it would take longer than this.
@@ -216,7 +219,8 @@ impl Timing {
             longest_copy: Duration::from_secs(60),
             hung,
             stuck_job: hung * 5,
-            delay_for_joiners: slot * 500,
+            delay_for_joiners: slot * 250,
+            lone_delay_for_joiners: slot * 1_500,
             ignore_joiners: slot * 15_000,
             stall,
             grace,

@@ -241,7 +241,7 @@ impl Sequencer {
     ///
     /// A joiner may delay requests, which slows those senders that wait for their answers. If the queue goes on growing, the
     /// senders do not wait, and only refusals would slow them. The shard's payments then come before the joiner, whom
-    /// the sequencer ignores for a while. A lone member's answers are on one disk, so it waits three times as long, and then only
+    /// the sequencer ignores for a while. A lone member's answers are on one disk, so it waits longer, and then only
     /// lets a batch go in every slot while any is overdue.
     pub fn heed(&mut self, cx: &Context, slot: Slot, members: ReplicaSet, throttle: Throttle) -> u8 {
         if throttle.for_joiners <= throttle.for_members || cx.awake < self.ignores_joiners_until {
@@ -251,7 +251,7 @@ impl Sequencer {
         let oldest = fronts.filter_map(|queue| Some(queue.front()?.not_before)).min().unwrap_or(slot);
         let waited = u32::try_from(slot.0.saturating_sub(oldest.0)).unwrap_or(u32::MAX);
         let is_alone = members.len() == 1;
-        let longest = cx.timing.delay_for_joiners * if is_alone { 3 } else { 1 };
+        let longest = if is_alone { cx.timing.lone_delay_for_joiners } else { cx.timing.delay_for_joiners };
         if cx.timing.slot * waited > longest && !Bug::JoinerStopsShard.is_planted() {
             self.next_frame = slot;
             if !is_alone {
