@@ -31,6 +31,8 @@ pub struct Summary {
     /// What they reached.
     pub tally: Tally,
     cut_short: u64,
+    /// How many thousandths of a run the seeds so far may end early.
+    allowance: u64,
     simulated: Duration,
     decided: u64,
 }
@@ -52,13 +54,9 @@ impl Campaign {
                 shared.lock().unwrap().1.add(run, report);
             }
         };
-        // The history checker spreads its work over the pool that it is called in. Each thread has a pool to
-        // itself, as the others are busy enough.
-        let alone =
-            || rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started");
         std::thread::scope(|scope| {
             for _ in 0..self.threads.get() {
-                scope.spawn(|| alone().install(work));
+                scope.spawn(|| on_one_thread(work));
             }
         });
         let (_, mut summary) = shared.into_inner().unwrap();
@@ -67,12 +65,34 @@ impl Campaign {
     }
 }
 
+/// Runs `work` in a pool of its own. The history checker spreads over the pool that it is called in, and the other cores are
+/// busy with other runs.
+pub fn on_one_thread<T: Send>(work: impl FnOnce() -> T + Send) -> T {
+    rayon::ThreadPoolBuilder::new().num_threads(1).build().expect("a thread can be started").install(work)
+}
+
 impl Summary {
+    /// Whether no seed has failed, and no more have ended early than is usual.
+    pub fn has_passed(&self) -> bool {
+        self.failures.is_empty() && self.cut_short <= self.most_cut_short()
+    }
+
+    /// A run that ends early is spared most checks of recovery, so a loosened check shows only in how many do. About 5 in 1,000
+    /// do without spares, and under 1 with them. The ceiling is twice that, and a few more for chance.
+    fn most_cut_short(&self) -> u64 {
+        4 + self.allowance / 1_000
+    }
+
     fn add(&mut self, run: Run, report: Report) {
         self.runs += 1;
         self.failures.extend(report.failure.map(|failure| (run, failure)));
         self.tally.merge(&report.tally);
         self.cut_short += u64::from(report.was_cut_short);
+        self.allowance += match run {
+            Run { profile: Some(_), .. } => 20,
+            Run { has_spares: false, .. } => 10,
+            Run { has_spares: true, .. } => 2,
+        };
         self.simulated += report.simulated;
         self.decided += report.decided;
     }
@@ -86,6 +106,7 @@ impl fmt::Display for Summary {
         }
         let Self { runs, cut_short, simulated, decided, .. } = self;
         write!(f, "{runs} seeds, {} simulated seconds, {decided} decided requests. ", simulated.as_secs())?;
-        write!(f, "{cut_short} ended early with no good disk left. {} failed.", self.failures.len())
+        let (most, failed) = (self.most_cut_short(), self.failures.len());
+        write!(f, "{cut_short} ended early with no good disk left, where {most} may. {failed} failed.")
     }
 }

@@ -58,6 +58,11 @@ impl Clock {
         }
     }
 
+    /// Takes away the error with which the wall clock was set.
+    pub fn set_exactly(&mut self) {
+        self.wall_offset = 0;
+    }
+
     /// Has the monotonic clock miss `span` from `now` on. It happens at most once in a run.
     pub fn stand_still(&mut self, now: Duration, span: Duration) {
         (self.stood_still_at, self.stood_still_for) = (now, span);

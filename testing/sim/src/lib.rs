@@ -28,7 +28,7 @@ mod spares;
 mod workload;
 mod world;
 
-pub use campaign::{Campaign, Summary};
+pub use campaign::{Campaign, Summary, on_one_thread};
 pub use failure::{Check, Failure};
 pub use parameters::Profile;
 pub use probe::Tally;

@@ -87,5 +87,5 @@ fn campaign(args: &Args) -> bool {
     });
     bar.finish_and_clear();
     println!("{summary} It took {:.1?}.", bar.elapsed());
-    summary.failures.is_empty()
+    summary.has_passed()
 }

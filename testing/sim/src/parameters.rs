@@ -480,13 +480,13 @@ fn request_path(
 fn fault_schedule(rng: &mut RandomSource, grid: Grid, slot: Duration, tuning: &Tuning) -> FaultSchedule {
     let length = slot * rng.random_range(400..=if grid.size() <= 6 { 2_500 } else { 800 });
     let rarity = rng.random_range(2..=8);
-    let mut faults: Vec<_> = Fault::VARIANTS.iter().copied().filter(|_| rng.one_in(rarity)).collect();
+    let mut faults = rng.some_of(Fault::VARIANTS, rarity);
     faults.push(rng.pick(&[Fault::Kill, Fault::PowerCut, Fault::Pause, Fault::Isolation, Fault::OneWay]));
     FaultSchedule {
         length,
         gap: length / rng.spread(4..=48) as u32,
         longest: rng.span(slot * tuning.crash_after * 3, length),
         faults: faults.into_iter().map(|fault| (fault.weight(), fault)).collect(),
-        cues: Probe::CUES.iter().copied().filter(|_| rng.one_in(4)).collect(),
+        cues: rng.some_of(Probe::CUES, 4),
     }
 }

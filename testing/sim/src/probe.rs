@@ -3,14 +3,14 @@
 use std::fmt;
 
 use protocol::{Counters, Drain, DrainBlocker, Event, Reason, Stuck, Unhealthy};
-use strum::{EnumCount, IntoStaticStr, VariantArray};
+use strum::{EnumCount, EnumString, IntoStaticStr, VariantArray};
 use types::{NodeId, NodeSet, Outcome};
 
 use crate::fault::Fault;
 use crate::world::Roles;
 
 /// Something that some run must reach.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, IntoStaticStr, VariantArray)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, EnumCount, EnumString, IntoStaticStr, VariantArray)]
 #[strum(serialize_all = "snake_case")]
 pub enum Probe {
     SealedForSilence,
@@ -153,6 +153,14 @@ impl Probe {
     pub const CUES: &[Self] = Self::VARIANTS.split_at(Self::Frozen as usize).0;
     /// Those that only a run with spares can reach. They are cues too.
     pub const OF_SPARES: &[Self] = Self::VARIANTS.split_at(Self::WitnessStoodIn as usize).1;
+    /// Those that so few seeds reach that a campaign may miss them by chance. Scripts reach these, like every other.
+    const RARE: &[Self] = &[
+        Self::UnhealthyClock,
+        Self::LedgerTimeJumped,
+        Self::SealedForSlowness,
+        Self::SplitGivenUp,
+        Self::VoterDropped,
+    ];
 
     /// What a change of roles shows, each with the processes that it is about. It shows nothing if there are none.
     pub fn of_roles(before: &Roles, after: &Roles) -> [(Self, NodeSet); 9] {
@@ -334,19 +342,24 @@ impl Tally {
         }
     }
 
-    /// The names of the probes that were never reached, and of the faults that never struck, except for what needs spares.
+    /// The names of the faults that never struck, and of the probes that were never reached, except for the rare ones and
+    /// those that need spares.
     pub fn unreached(&self) -> Vec<&'static str> {
-        let needs_spares = |name: &str| Probe::OF_SPARES.iter().any(|probe| <&str>::from(probe) == name);
-        names()
-            .zip(self.times)
-            .filter(|&(name, times)| times == 0 && !needs_spares(name))
-            .map(|(name, _)| name)
-            .collect()
+        let probes = Probe::VARIANTS.iter().filter(|it| !Probe::OF_SPARES.contains(it));
+        let faults = Fault::VARIANTS.iter().filter(|&&it| self.times[Probe::COUNT + it as usize] == 0);
+        self.unreached_among(probes).chain(faults.map(Into::into)).collect()
     }
 
-    /// The names of the probes that need spares, and were never reached.
+    /// The names of the probes that need spares and were never reached, except for the rare ones.
     pub fn unreached_with_spares(&self) -> Vec<&'static str> {
-        Probe::OF_SPARES.iter().filter(|&&probe| !self.has_reached(probe)).map(Into::into).collect()
+        self.unreached_among(Probe::OF_SPARES.iter()).collect()
+    }
+
+    fn unreached_among<'a>(
+        &self,
+        probes: impl Iterator<Item = &'a Probe>,
+    ) -> impl Iterator<Item = &'static str> {
+        probes.filter(|&&it| !Probe::RARE.contains(&it) && !self.has_reached(it)).map(Into::into)
     }
 }
 

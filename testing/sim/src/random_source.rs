@@ -1,12 +1,13 @@
-//! The one source of chance.
+//! A source of chance.
 
+use std::fmt::Debug;
 use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, RngCore, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{NodeId, NodeSet};
+use types::{Digest, NodeId, NodeSet};
 
 /// A seeded generator, with the draws that a simulation keeps needing.
 #[derive(Clone, Debug)]
@@ -15,6 +16,17 @@ pub struct RandomSource(Xoshiro256PlusPlus);
 impl RandomSource {
     pub fn new(seed: u64) -> Self {
         Self(Xoshiro256PlusPlus::seed_from_u64(seed))
+    }
+
+    /// One of a seed's many independent streams.
+    pub fn named(seed: u64, name: impl Debug) -> Self {
+        Self::new(Digest::default().then(format!("{seed} {name:?}").as_bytes()).0)
+    }
+
+    /// About one in `times` of the choices. Each goes by its name, so that a new choice changes no other draw.
+    pub fn some_of<T: Copy + Debug>(&mut self, choices: &[T], times: u32) -> Vec<T> {
+        let seed = self.random();
+        choices.iter().copied().filter(|choice| Self::named(seed, choice).one_in(times)).collect()
     }
 
     /// True about once in `times`.

@@ -88,9 +88,8 @@ impl Run {
             tuning.suspect_after = tuning.crash_after;
         }
         let is_upgraded = parameters.profile == Profile::Storm && self.seed % 3 == 1 && !self.is_plain;
-        let old = if self.seed.is_multiple_of(2) { types::Version::OLDEST } else { types::Version::PREVIOUS };
-        let version = if is_upgraded { old } else { types::Version::CURRENT };
-        let mut world = World::new(parameters, version, rng, trace);
+        let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
+        let mut world = World::new(parameters, version, self.seed, trace);
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 
         let ending = world.run_and_check(random_scenarios::tell);

@@ -137,7 +137,7 @@ impl Parameters {
         let least = if may_fill { self.tuning.log_bytes } else { lasting };
         self.tuning.witness_bytes = rng.spread(least..=lasting.min(8 * least)).next_multiple_of(4 * KIB);
         self.tuning.evict_slow_replicas = !rng.one_in(4);
-        self.fault_schedule.cues.extend(Probe::OF_SPARES.iter().filter(|_| rng.one_in(3)));
+        self.fault_schedule.cues.extend(rng.some_of(Probe::OF_SPARES, 3));
     }
 
     /// Any shard may be a parent, even one that is itself a child. Faults lie in wait at each step.

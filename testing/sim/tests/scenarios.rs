@@ -1,10 +1,10 @@
 //! Runs each file in `scenarios/` as a test: as it is, and with each fix that it names reverted.
 
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
-use clockwork_sim::{Script, Trace};
+use clockwork_sim::{Script, Trace, on_one_thread};
 use libtest_mimic::{Arguments, Failed, Trial};
 use similar::TextDiff;
 use types::planted::{Bug, plant};
@@ -18,14 +18,26 @@ fn main() {
         fs::read_dir(folder).expect("the folder exists").map(|file| file.expect("it can be read").path());
     let mut scripts: Vec<_> = files.filter(|path| path.extension().is_some_and(|it| it == "txt")).collect();
     scripts.sort();
+    let all = scripts.clone();
+    let coverage = Trial::test("every-probe-has-a-scenario", move || demand_every_probe(&all));
     let trials = scripts.into_iter().map(|path| {
         let name = path.file_stem().expect("a file has a name").to_string_lossy().into_owned();
         let is_open = fs::read_to_string(&path)
             .is_ok_and(|text| text.lines().any(|it| it.starts_with("expect-failure")));
         let name = if is_open { format!("{name}-is-expected-to-fail") } else { name };
-        Trial::test(name, move || check(&path))
+        Trial::test(name, move || on_one_thread(|| check(&path)))
     });
-    libtest_mimic::run(&Arguments::from_args(), trials.collect()).exit();
+    libtest_mimic::run(&Arguments::from_args(), trials.chain([coverage]).collect()).exit();
+}
+
+/// No probe may depend on the luck of a campaign.
+fn demand_every_probe(paths: &[PathBuf]) -> Result<(), Failed> {
+    let parse = |path: &PathBuf| Ok(Script::parse(&fs::read_to_string(path)?)?);
+    let scripts: Vec<_> = paths.iter().map(parse).collect::<Result<_, Failed>>()?;
+    match &Script::unawaited_probes(&scripts)[..] {
+        [] => Ok(()),
+        probes => Err(format!("no script has `await reached` for {probes:?}").into()),
+    }
 }
 
 fn number_in(variable: &str) -> Option<u64> {

@@ -37,7 +37,9 @@ pub struct NetworkLayer {
     delayed: BTreeMap<(Moment, u64), (NodeId, Vec<u8>)>,
     delayed_bytes: usize,
     ever_delayed: u64,
-    random: Xoshiro256PlusPlus,
+    seed: u64,
+    /// Each link draws for itself, so that the traffic on one does not decide what another loses.
+    random: BTreeMap<NodeId, Xoshiro256PlusPlus>,
 }
 
 impl NetworkLayer {
@@ -52,7 +54,8 @@ impl NetworkLayer {
             delayed: BTreeMap::new(),
             delayed_bytes: 0,
             ever_delayed: 0,
-            random: Xoshiro256PlusPlus::seed_from_u64(seed),
+            seed,
+            random: BTreeMap::new(),
         }
     }
 
@@ -111,16 +114,18 @@ impl NetworkLayer {
     }
 
     fn send_with_faults(&mut self, now: Moment, to: NodeId, datagram: &[u8]) -> bool {
-        if self.faults.cut_to.contains(to) || self.is_in_burst(now, to) || self.draw(self.faults.loss_percent)
+        if self.faults.cut_to.contains(to)
+            || self.is_in_burst(now, to)
+            || self.draw(to, self.faults.loss_percent)
         {
             return false;
         }
         let way = if self.far.0.contains(to) { self.far.1 } else { Duration::ZERO };
-        if self.draw(self.faults.duplicate_percent) {
-            let due = self.draw_departure(now) + way;
+        if self.draw(to, self.faults.duplicate_percent) {
+            let due = self.draw_departure(now, to) + way;
             self.enqueue(due, to, datagram);
         }
-        let due = self.draw_departure(now) + way;
+        let due = self.draw_departure(now, to) + way;
         if due > now {
             self.enqueue(due, to, datagram);
         }
@@ -143,15 +148,21 @@ impl NetworkLayer {
         Burst::Until(now + Duration::from_millis(self.faults.burst_every_millis.into()))
     }
 
-    fn draw(&mut self, percent: f64) -> bool {
-        percent > 0.0 && self.random.random::<f64>() * 100.0 < percent
+    fn random(&mut self, to: NodeId) -> &mut Xoshiro256PlusPlus {
+        let seed = self.seed ^ u64::from(to.0) << 32;
+        self.random.entry(to).or_insert_with(|| Xoshiro256PlusPlus::seed_from_u64(seed))
     }
 
-    fn draw_departure(&mut self, now: Moment) -> Moment {
-        let jitter = self.random.random_range(0..=u64::from(self.faults.jitter_micros));
+    fn draw(&mut self, to: NodeId, percent: f64) -> bool {
+        percent > 0.0 && self.random(to).random::<f64>() * 100.0 < percent
+    }
+
+    fn draw_departure(&mut self, now: Moment, to: NodeId) -> Moment {
+        let most = u64::from(self.faults.jitter_micros);
+        let jitter = self.random(to).random_range(0..=most);
         let due =
             now.max(self.pause_ends) + Duration::from_micros(u64::from(self.faults.delay_micros) + jitter);
-        if self.draw(self.faults.reorder_percent) { due + REORDER_DELAY } else { due }
+        if self.draw(to, self.faults.reorder_percent) { due + REORDER_DELAY } else { due }
     }
 
     fn enqueue(&mut self, due: Moment, to: NodeId, datagram: &[u8]) {

@@ -6,6 +6,8 @@ use clap::{Parser, Subcommand, ValueEnum};
 use humantime::Duration;
 
 use super::setup::Setup;
+use crate::fault::Fault;
+use crate::probe::Probe;
 use crate::world::VoterDisk;
 
 #[derive(Clone, Debug, Parser)]
@@ -93,10 +95,20 @@ pub enum Command {
     },
     /// The same, and fails if it is refused.
     AcceptLoss,
-    /// From now on the operator runs it for any shard that waits only for members which run, but have lost their folders.
+    /// The same, where the replicas that run lack answers. The checks then excuse the loss of those, as in the profile `accept-loss`.
+    GiveUpAnswers,
+    /// The checks allow replicas to differ and to raise the alarm for it, but still no wrong answer.
+    ExpectDivergence,
+    /// From now on the operator runs `accept-loss` for any shard that waits only for members which run, but have lost their folders.
     GiveUpLostFolders,
     /// The operator runs `recover accept-time`.
     AcceptTime,
+    /// In an `--unfinalized` cluster, these processes run the new release from their next start on.
+    Install { nodes: Vec<String> },
+    /// The operator runs `upgrade --finalize`, which must succeed.
+    Finalize,
+    /// Until the next `heal`, this fault strikes some process about every other time that the cue is reached.
+    Ambush { cue: Probe, fault: Fault },
     /// Lifts every `forbid`.
     Allow,
     /// Plays commands, which are separated by ` ; `, so many times over.
@@ -175,6 +187,8 @@ pub enum ProcessEvent {
         #[arg(allow_negative_numbers = true)]
         millis: i64,
     },
+    /// Before anything starts: takes away the error of up to 40 ms that the seed has given each wall clock.
+    ExactClocks,
     /// The machine's monotonic clock jumps forward, and its wall clock with it.
     JumpClocks { node: String, span: Duration },
 }
@@ -348,6 +362,10 @@ pub enum Condition {
     CaughtUp { node: String },
     /// The node has a checkpoint from the present epoch.
     Checkpoint { node: String },
+    /// The node's log is at least so full.
+    LogFull { node: String, percent: u8 },
+    /// The run has reached each of these probes, at any time since it began.
+    Reached { probes: Vec<Probe> },
 }
 
 /// Something that would do no harm to the answers, but that a script can rule out.

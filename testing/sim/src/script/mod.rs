@@ -9,11 +9,12 @@ mod setup;
 mod transcript;
 
 use clap::Parser;
+use strum::VariantArray;
 
-use self::language::{Command, Line};
+use self::language::{Command, Condition, Line};
 use self::player::Player;
 use self::setup::Setup;
-use crate::random_source::RandomSource;
+use crate::probe::Probe;
 use crate::world::World;
 use crate::{Failure, Trace};
 
@@ -70,10 +71,17 @@ impl Script {
         self.reverts.iter().map(|(_, bug)| bug.as_str())
     }
 
+    /// The names of the probes that none of these scripts waits for.
+    pub fn unawaited_probes(scripts: &[Self]) -> Vec<&'static str> {
+        let awaits = |command: &Command, probe| matches!(command, Command::Await { condition: Condition::Reached { probes }, .. } if probes.contains(probe));
+        let steps = scripts.iter().filter(|it| it.expected_failure.is_none()).flat_map(|it| &it.steps);
+        let is_awaited = |probe| steps.clone().any(|(_, command)| awaits(command, probe));
+        Probe::VARIANTS.iter().filter(|probe| !is_awaited(probe)).map(Into::into).collect()
+    }
+
     /// Runs it on this thread, under all the checks of any other run.
     pub fn run(&self, seed: u64, trace: Trace) -> Performance {
-        let mut world =
-            World::new(self.setup.parameters(), self.setup.version(), RandomSource::new(seed), trace);
+        let mut world = World::new(self.setup.parameters(), self.setup.version(), seed, trace);
         let (mut transcript, mut current) = (Vec::new(), 0);
         let ending = world.run_and_check(|world| {
             let mut player = Player::new(world);

@@ -14,13 +14,14 @@ use super::language::{
 };
 use super::transcript::{names, summarize};
 use crate::Trace;
-use crate::checker::Attempt;
+use crate::checker::{Attempt, Expect};
 use crate::failure::{Step, demand, fail};
 use crate::random_scenarios::recover;
 use crate::world::{Bottleneck, Death, LinkFaults, Observation, Party, Purpose, Roles, Snapshot, World};
 
 /// Shorter than a reply's way from the arbiter, so that a script can strike between a swap and its reply.
 const POLL: Duration = Duration::from_micros(50);
+const SLOW_POLL: Duration = Duration::from_millis(2);
 /// For the waits that are part of other commands.
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -107,8 +108,19 @@ impl<'a> Player<'a> {
             Command::AcceptLoss => {
                 demand!(self.world.accept_loss(ShardId(0)), Progress, "the operator may not accept the loss")
             }
+            Command::GiveUpAnswers => {
+                self.world.checker.check_histories()?;
+                self.world.checker.expect = Expect::LostAnswersIn(ShardId(0));
+                self.perform(&Command::AcceptLoss)?;
+            }
+            Command::ExpectDivergence => self.world.checker.expect = Expect::Divergence,
             Command::GiveUpLostFolders => self.world.operator_due = Some(self.world.now()),
             Command::AcceptTime => self.world.shards().iter().for_each(|it| self.world.confirm_time(it)),
+            Command::Install { nodes } => self.world.install_release(self.nodes(nodes)),
+            Command::Finalize => {
+                demand!(self.world.finalize(), Progress, "the upgrade may not be finalized")
+            }
+            Command::Ambush { cue, fault } => self.world.lie_in_wait(*cue, *fault),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,
@@ -203,6 +215,10 @@ impl<'a> Player<'a> {
                 demand!(verdict.is_err() == *harmful, Membership, "the drain is weighed as {verdict:?}");
                 NodeSet::EMPTY
             }
+            ExactClocks => {
+                self.world.set_clocks_exactly();
+                NodeSet::EMPTY
+            }
             StepArbitersClock { millis } => {
                 self.world.step_wall_clocks(NodeSet::EMPTY, millis * 1_000_000);
                 NodeSet::EMPTY
@@ -210,7 +226,7 @@ impl<'a> Player<'a> {
         };
         for node in nodes.iter() {
             match event {
-                StepArbitersClock { .. } | WeighDrain { .. } => {}
+                ExactClocks | StepArbitersClock { .. } | WeighDrain { .. } => {}
                 Start { .. } => self.world.start(node),
                 Crash { .. } => self.world.stop(node, Death::PowerCut),
                 Destroy { .. } => self.world.destroy(node)?,
@@ -409,10 +425,12 @@ impl<'a> Player<'a> {
             let asked = self.world.shards().filter(|it| shards.is_empty() || shards.contains(&it.0));
             asked.iter().for_each(|shard| self.pay(shard, Purpose::Proof));
         }
-        let end = self.world.now() + limit;
+        // These read whole files or copy the tally, and no script races them.
+        let is_costly = matches!(condition, Condition::WholeFeed | Condition::Reached { .. });
+        let (end, poll) = (self.world.now() + limit, if is_costly { SLOW_POLL } else { POLL });
         while !self.holds(condition) {
             demand!(self.world.now() < end, Progress, "waited {limit:?} in vain\n{}", self.world.describe());
-            self.run(POLL)?;
+            self.run(poll)?;
         }
         Ok(())
     }
@@ -472,6 +490,10 @@ impl<'a> Player<'a> {
                 status(node)
                     .is_some_and(|it| self.named(node).iter().all(|node| it.durable.slot >= cut(node)))
             }
+            Condition::LogFull { node, percent } => {
+                status(node).is_some_and(|it| it.log_fullness * 100.0 >= f64::from(*percent))
+            }
+            Condition::Reached { probes } => probes.iter().all(|&probe| world.has_reached(probe)),
             Condition::Checkpoint { node } => status(node).and_then(|it| it.checkpoint).is_some_and(|it| {
                 self.named(node).iter().all(|node| it.slot >= world.configuration_of(node).first_slot)
             }),

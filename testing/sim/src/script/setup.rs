@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytesize::ByteSize;
+use router::SendWindows;
 use types::{Grid, NodeId, ReplicaId, Settings, ShardId, Tuning, Version};
 
 use crate::parameters::{FaultSchedule, Machines, Parameters, Profile, RequestPath, Traffic};
@@ -114,6 +115,20 @@ pub struct Setup {
     /// What each router admits for a shard.
     #[arg(long, default_value_t = RequestPath::default().in_flight_limit)]
     in_flight_limit: usize,
+    /// The traffic also has holds, controls, postings, refunds, currencies, linked cards and late requests.
+    #[arg(long)]
+    clearing: bool,
+    #[arg(long, default_value_t = 100_000)]
+    opening_balance: i64,
+    /// So many in a hundred of the datagrams between gateways and routers are lost.
+    #[arg(long, default_value_t = 0)]
+    gateway_loss: u8,
+    /// What a router can write to a gateway's stream before it must wait. By default there is no limit.
+    #[arg(long)]
+    stream_buffer: Option<ByteSize>,
+    /// How many sends a second each router shares out among its gateways. By default they send at any time.
+    #[arg(long)]
+    send_budget: Option<u64>,
     /// The upgrade from the previous release has yet to be finalized.
     #[arg(long)]
     unfinalized: bool,
@@ -191,7 +206,7 @@ impl Setup {
             tuning,
             machines: self.machines(),
             traffic: self.traffic(),
-            request_path: RequestPath { in_flight_limit: self.in_flight_limit, ..RequestPath::default() },
+            request_path: self.request_path(),
             fault_schedule: FaultSchedule {
                 length: second,
                 gap: second,
@@ -218,6 +233,18 @@ impl Setup {
         }
     }
 
+    fn request_path(&self) -> RequestPath {
+        let sound = RequestPath::default();
+        let windows = |budget_per_s| SendWindows { budget_per_s, ..SendWindows::default() };
+        RequestPath {
+            in_flight_limit: self.in_flight_limit,
+            send_windows: self.send_budget.map_or(sound.send_windows, windows),
+            stream_buffer_bytes: self.stream_buffer.map_or(sound.stream_buffer_bytes, |size| size.0 as usize),
+            datagram_trouble: [f64::from(self.gateway_loss) / 100.0, 0.0, 0.0],
+            ..sound
+        }
+    }
+
     fn traffic(&self) -> Traffic {
         Traffic {
             gateways: (2 * u32::from(self.replicas) * u32::from(self.shards)).max(self.routers.into()),
@@ -226,12 +253,12 @@ impl Setup {
             deadline: Duration::from_secs(1),
             patience: *self.gateway_patience,
             accounts: 100.max(10 * u64::from(self.shards)),
-            opening_balance: 100_000,
+            opening_balance: self.opening_balance,
             limit: 0,
             profile_bytes: 400,
             is_memory_tight: self.is_memory_tight(),
-            has_cards: false,
-            has_clearing: false,
+            has_cards: self.clearing,
+            has_clearing: self.clearing,
         }
     }
 }

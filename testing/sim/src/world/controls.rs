@@ -10,6 +10,7 @@ use super::folders::Folders;
 use super::links::RETRANSMISSION_TIMEOUT;
 use super::{Party, Roles, World};
 use crate::failure::Step;
+use crate::probe::Probe;
 
 /// Something that an operator could see.
 #[derive(Debug)]
@@ -129,6 +130,16 @@ impl World {
         }
     }
 
+    /// Whether the probe would be in the tally if the run ended now.
+    pub fn has_reached(&self, probe: Probe) -> bool {
+        if probe == Probe::ExcusedBySkew {
+            return matches!(self.checker.check_histories(), Ok(true));
+        }
+        let mut tally = self.tally.clone();
+        self.hosts.iter().flat_map(|host| &host.process).for_each(|it| it.add_counters_to(&mut tally));
+        tally.has_reached(probe)
+    }
+
     pub fn serves_gateways(&self, process: NodeId) -> bool {
         self.hosts[process].process.as_ref().is_some_and(|it| it.core.is_serving())
     }
@@ -151,6 +162,12 @@ impl World {
     /// Makes the node's ledger take `span` over each command.
     pub fn slow_ledger(&mut self, node: NodeId, span: Duration) {
         self.hosts[node].slow_command = Some(span);
+    }
+
+    /// Sets every process's and voter's wall clock to the true time.
+    pub fn set_clocks_exactly(&mut self) {
+        self.hosts.iter_mut().for_each(|host| host.clock.set_exactly());
+        self.arbiter.voters.iter_mut().for_each(|voter| voter.clock.set_exactly());
     }
 
     /// Steps the node's wall clock to `nanos` ahead of where it would be.

@@ -50,7 +50,7 @@ impl World {
             || (trouble.is_hung_once_read && !matches!(*job, Job::Recover))
             || (trouble.are_parts_hung && is_on_part(&job))
         {
-            let wait = self.rng.about(self.parameters.slots(4));
+            let wait = self.streams.of_disk(pid.node).about(self.parameters.slots(4));
             self.after(wait, WorldEvent::DiskJob(pid, member, job));
             return Ok(());
         }
@@ -106,7 +106,7 @@ impl World {
         demand!(self.hosts[node].trouble.is_trapped, Alarms, "{node:?} stopped: {error}");
         self.tally.reach(Probe::StoppedByDisk);
         self.clear_disk_traps(node);
-        let death = self.rng.pick(&[Death::Killed, Death::PowerCut]);
+        let death = self.streams.of_disk(node).pick(&[Death::Killed, Death::PowerCut]);
         self.crash(node, death)
     }
 
@@ -145,7 +145,7 @@ impl World {
 
     pub(super) fn half_a_job(&mut self, node: NodeId) -> Duration {
         let most = (self.parameters.machines.disk_job + self.hosts[node].trouble.slowness) / 2;
-        self.rng.span(most / 8, most)
+        self.streams.of_disk(node).span(most / 8, most)
     }
 }
 

@@ -14,6 +14,7 @@ use super::gateways::{GatewayEvent, GatewayHost};
 use super::host::{Input, Pid};
 use super::router_io::{Line, NoCipher};
 use super::sessions::LineEvent;
+use super::streams::Stream;
 use super::{World, WorldEvent};
 use crate::failure::{Step, demand, fail};
 
@@ -145,12 +146,13 @@ impl World {
         let [loss, duplication, lateness] = self.parameters.request_path.datagram_trouble;
         let (now, delay) = (self.now, self.stream_delay(line));
         let is_stalled = self.gateway_host(line.gateway).stalled_until > now;
-        if self.rng.random_bool(if is_stalled { 0.5 } else { loss }) {
+        let rng = self.streams.of(Stream::Line(line.gateway, line.connection.node));
+        if rng.random_bool(if is_stalled { 0.5 } else { loss }) {
             return Vec::new();
         }
-        let copies = 1 + u32::from(self.rng.random_bool(duplication));
-        let delay_of_copy = |_| match self.rng.random_bool(lateness) {
-            true => delay + self.rng.span(delay / 4, self.parameters.slots(50).max(delay)),
+        let copies = 1 + u32::from(rng.random_bool(duplication));
+        let delay_of_copy = |_| match rng.random_bool(lateness) {
+            true => delay + rng.span(delay / 4, self.parameters.slots(50).max(delay)),
             false => delay,
         };
         (0..copies).map(delay_of_copy).collect()

@@ -9,13 +9,13 @@ use types::{Answer, Class, Kind, Outcome, UnixTime};
 
 use super::gateway_links::Link;
 use super::router_io::Line;
+use super::streams::{Stream, Streams};
 use super::{CLUSTER, World, WorldEvent};
 use crate::checker::Checker;
 use crate::clock::{Clock, true_time};
 use crate::failure::Step;
 use crate::parameters::Parameters;
 use crate::probe::Probe;
-use crate::random_source::RandomSource;
 use crate::workload::Ask;
 
 /// The deadline of each attempt at a request that must be decided. With short deadlines, retries alone
@@ -64,8 +64,9 @@ pub struct Gateways {
 }
 
 impl Gateways {
-    pub fn new(parameters: &Parameters, rng: &mut RandomSource) -> Self {
+    pub fn new(parameters: &Parameters, streams: &mut Streams) -> Self {
         let station = |number| {
+            let rng = &mut streams.apart(Stream::Gateway(number));
             let options = Options { number, patience: parameters.traffic.patience, ..Options::default() };
             let mut core = Gateway::new(CLUSTER, parameters.grid, options, rng.random());
             core.set_layout(parameters.grid, parameters.near_gateway(number));
@@ -127,7 +128,8 @@ impl World {
     }
 
     pub(super) fn make_request(&mut self) {
-        let gap = self.parameters.traffic.gap.mul_f64(self.rng.random_range(0.0..2.0));
+        let gap =
+            self.parameters.traffic.gap.mul_f64(self.streams.of(Stream::Arrivals).random_range(0.0..2.0));
         self.after(gap, WorldEvent::NewRequest);
         if self.gateways.is_sending && self.unfinished_errands() < self.parameters.traffic.most_unfinished {
             self.surge(1);
@@ -144,7 +146,7 @@ impl World {
 
     /// Holds up one gateway's streams, and resets some of them.
     pub(super) fn stall_gateway(&mut self, span: Duration) {
-        let gateway = self.any_gateway();
+        let gateway = self.rng.random_range(0..self.parameters.traffic.gateways);
         let station = &mut self.gateways.stations[gateway as usize];
         station.stalled_until = station.stalled_until.max(self.now + span);
         let reset: Vec<_> = station.links.keys().copied().filter(|_| self.rng.one_in(3)).collect();
@@ -227,7 +229,7 @@ impl World {
         self.workload.note(&ask, outcome);
         self.gateways.unfinished[purpose as usize] -= 1;
 
-        let rest = self.rng.about(self.parameters.slots(30));
+        let rest = self.streams.of(Stream::Retries).about(self.parameters.slots(30));
         let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
         match purpose {
             Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
@@ -259,7 +261,7 @@ impl World {
     }
 
     pub(super) fn any_gateway(&mut self) -> u32 {
-        self.rng.random_range(0..self.parameters.traffic.gateways)
+        self.streams.of(Stream::Retries).random_range(0..self.parameters.traffic.gateways)
     }
 
     pub(super) fn gateway_host(&mut self, gateway: u32) -> &mut GatewayHost {

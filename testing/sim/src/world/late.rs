@@ -6,6 +6,7 @@ use std::time::Duration;
 use types::{Answer, LateStep, Outcome, Position, ProfileKey};
 
 use super::gateways::Purpose;
+use super::streams::Stream;
 use super::{HASH_KEY, World};
 use crate::failure::Step;
 use crate::probe::Probe;
@@ -15,13 +16,16 @@ impl World {
     /// `ask` has been refused as `too_old` or `archive_behind`. Gateways give up now and then, so that every run ends.
     pub(super) fn settle_late(&mut self, ask: Ask, purpose: Purpose) -> Step {
         let patience = if purpose == Purpose::Traffic { 4 } else { 16 };
-        if !(self.parameters.traffic.has_clearing && self.has_feed()) || self.rng.one_in(patience) {
+        if !(self.parameters.traffic.has_clearing && self.has_feed())
+            || self.streams.of(Stream::Retries).one_in(patience)
+        {
             return Ok(());
         }
         if self.has_given_up_late_requests() {
             return Ok(());
         }
-        let copies = if ask.late.is_none() { self.rng.pick(&[1, 1, 2, 3]) } else { 1 };
+        let copies =
+            if ask.late.is_none() { self.streams.of(Stream::Retries).pick(&[1, 1, 2, 3]) } else { 1 };
         (0..copies).try_for_each(|_| self.ask_archive(Ask { late: None, ..ask.clone() }, purpose))
     }
 
@@ -33,7 +37,8 @@ impl World {
 
     /// The archive is often behind the reader, and what it says is often old by the time that it is sent.
     fn ask_archive(&mut self, ask: Ask, purpose: Purpose) -> Step {
-        let lag = if self.rng.one_in(2) { 0 } else { self.rng.spread(1..=1_000) as usize };
+        let rng = self.streams.of(Stream::Retries);
+        let lag = if rng.one_in(2) { 0 } else { rng.spread(1..=1_000) as usize };
         let archive = &self.reader.changes[..self.reader.changes.len().saturating_sub(lag)];
         let Some((slot, end)) = archive.last().map(|change| (change.position.slot, change.time)) else {
             return Ok(());
@@ -53,7 +58,10 @@ impl World {
             }
             LateStep::Conflict => self.answer_at_gateway(ask, Answer::undecided(Outcome::ID_CONFLICT)),
             LateStep::Send(late) => {
-                let delay = self.rng.span(Duration::from_micros(10), self.parameters.slots(60));
+                let delay = self
+                    .streams
+                    .of(Stream::Retries)
+                    .span(Duration::from_micros(10), self.parameters.slots(60));
                 self.submit(delay, Ask { late: Some(Rc::new(late)), ..ask }, purpose);
                 Ok(())
             }

@@ -11,6 +11,7 @@ use types::fault_injection::{ClockFaults, Faults};
 use types::{NodeId, NodeSet};
 
 use super::disk::DiskTrouble;
+use super::streams::Stream;
 use super::{Death, LinkFaults, World, WorldEvent};
 use crate::Trace;
 use crate::failure::Step;
@@ -86,6 +87,13 @@ impl World {
         self.plan(self.parameters.fault_schedule.gap / 2, Move::Rage);
     }
 
+    /// Has one fault lie in wait for one cue, as in a storm, until the world is healed.
+    pub fn lie_in_wait(&mut self, cue: Probe, fault: Fault) {
+        let schedule = &mut self.parameters.fault_schedule;
+        (schedule.cues, schedule.faults, self.nemesis.ambushes_left) =
+            (vec![cue], vec![(1, fault)], AMBUSHES);
+    }
+
     /// Until the world is healed, faults strike only these processes.
     pub fn confine_faults_to(&mut self, processes: NodeSet) {
         self.nemesis.confined_to = Some(processes);
@@ -154,20 +162,20 @@ impl World {
         if self.nemesis.ambushes_left == 0
             || !self.targets().contains(node)
             || !self.parameters.fault_schedule.cues.contains(&probe)
-            || self.rng.one_in(2)
+            || self.streams.of(Stream::Ambushes).one_in(2)
         {
             return;
         }
         self.nemesis.ambushes_left -= 1;
         self.tally.reach(Probe::Ambushed);
-        let fault = self.rng.weighted(&self.parameters.fault_schedule.faults);
-        let peers = self.peers_of(node).without(node);
-        let victims = self.rng.weighted(&[(3, NodeSet::only(node)), (2, peers), (1, self.targets())]);
-        let victim = self.rng.node(victims).unwrap_or(node);
-        if self.rng.one_in(2) {
+        let victims = [(3, NodeSet::only(node)), (2, self.peers_of(node).without(node)), (1, self.targets())];
+        let rng = self.streams.of(Stream::Ambushes);
+        let (fault, victims) = (rng.weighted(&self.parameters.fault_schedule.faults), rng.weighted(&victims));
+        let victim = rng.node(victims).unwrap_or(node);
+        if rng.one_in(2) {
             return self.strike(fault, victim);
         }
-        let delay = self.rng.span(self.parameters.slots(1) / 8, self.parameters.slots(8));
+        let delay = rng.span(self.parameters.slots(1) / 8, self.parameters.slots(8));
         self.plan(delay, Move::Strike(fault, victim));
     }
 
@@ -175,10 +183,11 @@ impl World {
         match next {
             _ if storm != self.nemesis.storm => {}
             Move::Rage => {
-                let gap = self.parameters.fault_schedule.gap.mul_f64(self.rng.random_range(0.0..2.0));
+                let (targets, rng) = (self.targets(), self.streams.of(Stream::Storm));
+                let gap = self.parameters.fault_schedule.gap.mul_f64(rng.random_range(0.0..2.0));
+                let victim = rng.node(targets).expect("faults have someone to strike");
+                let fault = rng.weighted(&self.parameters.fault_schedule.faults);
                 self.plan(gap, Move::Rage);
-                let victim = self.rng.node(self.targets()).expect("faults have someone to strike");
-                let fault = self.rng.weighted(&self.parameters.fault_schedule.faults);
                 self.strike(fault, victim);
             }
             Move::Strike(fault, node) => self.strike(fault, node),

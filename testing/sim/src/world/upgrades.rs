@@ -48,6 +48,17 @@ impl World {
         self.plan(Duration::ZERO, Move::Upgrade);
     }
 
+    /// These hosts start with the new release from now on.
+    pub fn install_release(&mut self, hosts: NodeSet) {
+        self.upgrade.installed = self.upgrade.installed | hosts;
+    }
+
+    /// Surveys every process for each step of the record, with no time between. Returns whether the new version is then in use.
+    pub fn finalize(&mut self) -> bool {
+        (0..4 * (self.grid().processes().len() + 1)).for_each(|_| self.survey_one());
+        self.upgrade.record.version_in_use == Version::CURRENT
+    }
+
     /// In a cluster that is whole: restarts what is still old, finalizes, and waits for every shard.
     pub fn finish_upgrade(&mut self) -> Step {
         self.upgrade.installed = self.grid().processes();

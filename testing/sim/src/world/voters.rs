@@ -14,7 +14,8 @@ use register::{
 use types::{Configuration, Incarnation, Moment, UnixTime, VoterClock};
 
 use super::arbiter::Asker;
-use super::{World, WorldEvent};
+use super::streams::{Stream, Streams};
+use super::{Party, World, WorldEvent};
 use crate::Trace;
 use crate::clock::Clock;
 use crate::failure::Step;
@@ -78,15 +79,22 @@ pub enum VoterEvent {
     Tick,
 }
 
+fn machine_of(id: VoterId) -> Stream {
+    Stream::Machine(Party::Voter(id))
+}
+
+fn disk_of(id: VoterId) -> Stream {
+    Stream::Disk(Party::Voter(id))
+}
+
 impl VoterHost {
     /// The voters as `init` leaves them. The first records name lives that never run.
-    pub fn all(parameters: &Parameters, first: &[Configuration], rng: &mut RandomSource) -> Vec<Self> {
-        let life = |rng: &mut RandomSource| Life {
-            incarnation: Incarnation(rng.random()),
-            disk: DiskId(rng.random()),
+    pub fn all(parameters: &Parameters, first: &[Configuration], streams: &mut Streams) -> Vec<Self> {
+        let seat = |peer: Peer| {
+            let rng = streams.of(machine_of(peer.id));
+            Seat { peer, life: Life { incarnation: Incarnation(rng.random()), disk: DiskId(rng.random()) } }
         };
-        let seats: Vec<_> =
-            parameters.directory().into_iter().map(|peer| Seat { peer, life: life(rng) }).collect();
+        let seats: Vec<_> = parameters.directory().into_iter().map(seat).collect();
         let state = |it: &Configuration| {
             let chain = Chain::Shard(it.shard);
             let record =
@@ -97,7 +105,7 @@ impl VoterHost {
             let disk = Disk { id: seat.life.disk, chains: first.iter().map(state).collect() };
             let (saved, pasts) = (disk.clone(), vec![disk.clone()]);
             Self {
-                clock: Clock::draw(rng),
+                clock: Clock::draw(streams.of(machine_of(seat.peer.id))),
                 sync_delay: Duration::ZERO,
                 disk,
                 saved,
@@ -177,7 +185,8 @@ impl World {
         self.say(Trace::Events, format_args!("{id}: STARTS"));
         let (_, monotonic, wall) = self.voters_clocks(id);
         let (parameters, host) = (&self.parameters, &mut self.arbiter.voters[usize::from(id.0)]);
-        let life = Life { incarnation: Incarnation(self.rng.random()), disk: host.disk.id };
+        let life =
+            Life { incarnation: Incarnation(self.streams.of(machine_of(id)).random()), disk: host.disk.id };
         let seat = Seat { peer: Peer { id, address: String::new() }, life };
         host.process = Some(VoterProcess {
             voter: Voter::new(seat.clone(), host.disk.chains.values().cloned()),
@@ -201,8 +210,9 @@ impl World {
     pub fn stop_voter(&mut self, id: VoterId) {
         let (shards, host) = (self.parameters.most_shards(), &mut self.arbiter.voters[usize::from(id.0)]);
         let Some(process) = &host.process else { return };
-        let last = process.writes - self.rng.random_range(0..=process.unsynced.len() as u64);
-        host.sync(last, shards, &mut self.rng);
+        let last =
+            process.writes - self.streams.of(disk_of(id)).random_range(0..=process.unsynced.len() as u64);
+        host.sync(last, shards, self.streams.of(disk_of(id)));
         host.process = None;
         self.say(Trace::Events, format_args!("{id}: ENDS"));
     }
@@ -221,8 +231,10 @@ impl World {
         host.disk = match disk {
             VoterDisk::Intact => return,
             VoterDisk::Saved => host.saved.clone(),
-            VoterDisk::Old => host.pasts.choose(&mut self.rng).expect("it began").clone(),
-            VoterDisk::Empty => Disk { id: DiskId(self.rng.random()), chains: BTreeMap::new() },
+            VoterDisk::Old => host.pasts.choose(self.streams.of(disk_of(id))).expect("it began").clone(),
+            VoterDisk::Empty => {
+                Disk { id: DiskId(self.streams.of(disk_of(id)).random()), chains: BTreeMap::new() }
+            }
         };
         host.is_behind = true;
         let behind = self.arbiter.voters.iter().filter(|host| host.is_behind).count();
@@ -269,9 +281,10 @@ impl World {
                 for state in process.voter.take_changes() {
                     process.writes += 1;
                     process.unsynced.push_back((process.writes, state));
-                    process.synced_at = process
-                        .synced_at
-                        .max(now + host.sync_delay + self.rng.about(self.parameters.machines.disk_job));
+                    process.synced_at = process.synced_at.max(
+                        now + host.sync_delay
+                            + self.streams.of(disk_of(id)).about(self.parameters.machines.disk_job),
+                    );
                 }
                 let (wait, last) = (process.synced_at.saturating_sub(now), process.writes);
                 if Voter::needs_no_sync(&request) && wait < arbiter::SLOW_WRITE {
@@ -282,7 +295,7 @@ impl World {
                 return Ok(());
             }
             VoterEvent::Synced(last, asker, reply) => {
-                host.sync(last, shards, &mut self.rng);
+                host.sync(last, shards, self.streams.of(disk_of(id)));
                 self.send_reply_of_voter(id, asker, reply);
                 return Ok(());
             }

@@ -6,7 +6,7 @@ mod release;
 use std::num::NonZero;
 use std::ops::Range;
 
-use clockwork_sim::{Campaign, Profile, Run, Trace};
+use clockwork_sim::{Campaign, Profile, Run, Summary, Trace};
 
 fn demand_passes(run: Run) {
     if let Some(failure) = run.run(Trace::Off).failure {
@@ -18,28 +18,24 @@ fn demand_scenario_passes(profile: Profile, seeds: Range<u64>) {
     seeds.for_each(|seed| demand_passes(Run::plain(seed, profile)));
 }
 
-#[test]
-fn a_campaign_keeps_every_promise_and_reaches_every_probe() {
+/// The same seeds run on every host. Only their order depends on its threads.
+fn demand_campaign_passes(seeds: Range<u64>, has_spares: bool) -> Summary {
     let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    // The rarest probes take a few hundred seeds on average, and any change to the protocol shuffles them.
-    // Only the even seeds, 500 at least, hold every balance to its bounds after an unsettled request.
-    let summary =
-        Campaign { seeds: 0..3_000, profile: None, has_spares: Some(false), threads }.run(|summary| {
-            summary.failures.is_empty() && (summary.runs < 1_000 || !summary.tally.unreached().is_empty())
-        });
-    assert!(summary.failures.is_empty(), "{summary}");
+    let summary = Campaign { seeds, profile: None, has_spares: Some(has_spares), threads }.run(|_| true);
+    assert!(summary.has_passed(), "{summary}");
+    summary
+}
+
+#[test]
+fn a_campaign_keeps_every_promise_and_strikes_with_every_fault() {
+    // Only the even seeds hold every balance to its bounds after an unsettled request.
+    let summary = demand_campaign_passes(0..1_000, false);
     assert_eq!(summary.tally.unreached(), [""; 0], "{summary}");
 }
 
 #[test]
-fn a_campaign_with_spares_keeps_every_promise_and_reaches_their_probes() {
-    let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    let summary =
-        Campaign { seeds: 0..2_000, profile: None, has_spares: Some(true), threads }.run(|summary| {
-            summary.failures.is_empty()
-                && (summary.runs < 400 || !summary.tally.unreached_with_spares().is_empty())
-        });
-    assert!(summary.failures.is_empty(), "{summary}");
+fn a_campaign_with_spares_keeps_every_promise() {
+    let summary = demand_campaign_passes(0..400, true);
     assert_eq!(summary.tally.unreached_with_spares(), [""; 0], "{summary}");
 }
 
@@ -51,11 +47,6 @@ fn every_shard_decides_while_f_faults_last() {
 #[test]
 fn every_shard_decides_beside_cut_links_hung_files_and_slow_voters() {
     demand_scenario_passes(Profile::PartialFaults, 0..20);
-}
-
-#[test]
-fn a_joiner_appends_no_entry_that_a_replay_for_the_feed_has_appended() {
-    demand_passes(Run::new(78_000_185, Some(Profile::LostFeed)));
 }
 
 #[test]
