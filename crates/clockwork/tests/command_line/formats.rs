@@ -10,6 +10,7 @@ use harness::rig::Harness;
 use serde_json::{Value, json};
 use types::{Grid, Version};
 
+use crate::backup::SMALL;
 use crate::feed::with_bare_numbers;
 use crate::migration::unpack;
 use crate::support::{CommandLine, PAIR, clockwork, eventually, new_id};
@@ -85,17 +86,17 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
         let (folder, expected) = unpack(&folder_of(version).join("cluster.tar.xz"));
         clockwork(folder.path(), "backup --verify backup").exits(0);
         assert_eq!(look_up(folder.path()), expected["archive"]);
+        // A test cluster would refuse the old IDs although it remembers them.
+        let settings = format!("{SMALL} --set enforce_retry_window=false");
+        clockwork(folder.path(), &format!("restore --from backup --dir new --without-archive {settings}"))
+            .exits(0);
+        gives_first_answers(&Harness::restored(&folder.path().join("new")), &expected);
         if version < Version::OLDEST {
             clockwork(folder.path(), "arbiter --name arbiter0").fails_with("`clockwork migrate`");
             clockwork(folder.path(), "migrate").exits(0).says("Migrated arbiter0");
         }
         let harness = Harness::restored(folder.path());
-        for (request, first) in expected["answers"].as_object().unwrap() {
-            let again = harness.decide(request).json();
-            for key in ["outcome", "slot", "place", "balance"] {
-                assert_eq!(again[key], first[key], "{key} of `{request}`");
-            }
-        }
+        gives_first_answers(&harness, &expected);
         let earlier = with_bare_numbers(expected["feed"].as_str().unwrap());
         assert!(with_bare_numbers(&feed(&harness)).starts_with(&earlier));
         harness.decide("authorize --account 100 --amount 1").exits(0);
@@ -104,6 +105,15 @@ fn a_stopped_cluster_of_each_version_goes_on_with_its_answers_feed_archive_and_b
         // A folder that cannot be read would be mended from the others, and so go unnoticed.
         for process in harness.local().processes() {
             assert!(!harness.local().log(process).contains("damaged"), "{process:?}");
+        }
+    }
+}
+
+fn gives_first_answers(harness: &Harness, expected: &Value) {
+    for (request, first) in expected["answers"].as_object().unwrap() {
+        let again = harness.decide(request).json();
+        for key in ["outcome", "slot", "place", "balance"] {
+            assert_eq!(again[key], first[key], "{key} of `{request}`");
         }
     }
 }

@@ -71,15 +71,16 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         ),
     }
     let cluster = draft.check(path)?;
-    if old.is_none() && args.gathered.is_none() && voters::migrate(args, &cluster)? {
+    let gathered = args.gathered.as_ref().map(|folder| gathered_in(folder, &cluster)).transpose()?;
+    if old.is_none() && voters::migrate(args, gathered.as_ref().unwrap_or(&cluster))? {
         return Ok(ExitCode::SUCCESS);
     }
     // `dev` locks the folder of the cluster file, and the old arbiter its own.
     let beside = std::path::absolute(path)?.with_file_name("");
     let folders = iter::once(beside.clone()).chain(old.iter().map(|old| beside.join(old.folder())));
     let _locks = folders.map(|it| admin::migrate::lock(&it)).collect::<Result<Vec<_>, _>>()?;
-    let migrated = match &args.gathered {
-        Some(folder) => admin::migrate::migrate(&gathered_in(folder, &cluster)?, args.currency)?,
+    let migrated = match &gathered {
+        Some(gathered) => admin::migrate::migrate(gathered, args.currency)?,
         None if is_on_one_host(&cluster) => admin::migrate::migrate(&cluster, args.currency)?,
         None => admin::migrate::migrate(&stopped(&cluster)?, args.currency).map_err(|error| {
             anyhow::anyhow!(

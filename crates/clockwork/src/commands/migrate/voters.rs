@@ -20,7 +20,13 @@ pub(super) fn migrate(args: &Args, cluster: &Cluster) -> anyhow::Result<bool> {
         has_record |= version.is_some();
         earlier.extend(version.filter(|&it| it < Version::OLDEST).map(|_| voter));
     }
-    if earlier.is_empty() && (!has_record || is_on_one_host(cluster)) {
+    if !has_record {
+        eprintln!(
+            "warning: no voter has its records here; a cluster of version 14 or 15 is migrated on the hosts of its voters"
+        );
+    }
+    let sees_every_folder = is_on_one_host(cluster) || args.gathered.is_some();
+    if earlier.is_empty() && (!has_record || sees_every_folder) {
         return Ok(false);
     }
     if !earlier.is_empty() {
