@@ -368,15 +368,17 @@ fn a_restored_cluster_serves_with_clocks_behind_its_backup_and_takes_no_ledger_t
     fs::write(&path, admin::backup::Manifest { time, ..manifest }.encode()).unwrap();
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
     let restored = Harness::restored(&old.path().join("new"));
-    assert!(time - now() <= Duration::from_secs(5), "it served too far ahead of the clocks (Rule 5)");
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
     let record = arbiter::connect(restored.cluster(), credentials)
         .report(types::ShardId(0))
         .unwrap()
         .configuration
         .unwrap();
-    assert!(record.schedule().time_of(record.first_slot) > time, "ledger time ran backward");
+    assert!(record.schedule().time_of(record.first_slot) > time, "the slots ran backward");
     decide(&old.path().join("new"), "authorize --account 1 --amount 1");
+    let calendar = restored.status("r0s0").unwrap().ledger.unwrap().calendar.unwrap();
+    assert!(calendar.time.millis() >= time.millis(), "ledger time ran backward");
+    assert!(calendar.wall <= now(), "the entry has not the time of the wall clocks");
 }
 
 #[test]

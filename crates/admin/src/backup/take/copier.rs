@@ -8,14 +8,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
-use config::Size;
-use ledger::PartKey;
 use storage::{Checkpoint, PartId};
-use types::{Decided, Entry, Point, RulesVersion, Slot, UnixTime};
+use types::{Decided, Entry, Point, Slot, UnixTime};
 
-use super::PAUSE;
 use super::backup_sources::{BackupSources, LogRange};
-use crate::backup::files::Writer;
+use super::{Countdown, PAUSE, parts_in_order};
+use crate::backup::files::{Writer, has_record_to_come, memory_of};
 use crate::backup::{BackupError, ShardFiles};
 
 const SEGMENT_BYTES: usize = 2 << 20;
@@ -23,20 +21,13 @@ const SEGMENT_BYTES: usize = 2 << 20;
 const MOST_STARTS: u32 = 10;
 /// An idle shard takes a tenth of a second, which is no outage.
 const TIME_TO_RECORD: Duration = Duration::from_secs(2);
-/// A source on trial has this long to gain on its log.
-const TIME_TO_GAIN: Duration = Duration::from_secs(10);
-const BETWEEN_REPORTS: Duration = Duration::from_secs(10);
 
 pub(super) struct Copier {
     backup_sources: BackupSources,
     writer: Writer,
     draft: Option<Draft>,
     starts: u32,
-    /// Whether the source was chosen for its older checkpoint, which it may have because it is weaker.
-    is_source_on_trial: bool,
-    /// When the log was first found not to be level, and the ledger time that it had reached.
-    behind_since: Option<(Instant, UnixTime)>,
-    next_report: Instant,
+    countdown: Countdown,
 }
 
 /// What has been copied since the last start.
@@ -56,15 +47,7 @@ struct Draft {
 
 impl Copier {
     pub fn new(backup_sources: BackupSources, writer: Writer) -> Self {
-        Self {
-            backup_sources,
-            writer,
-            draft: None,
-            starts: 0,
-            is_source_on_trial: false,
-            behind_since: None,
-            next_report: Instant::now(),
-        }
+        Self { backup_sources, writer, draft: None, starts: 0, countdown: Countdown::from_now() }
     }
 
     pub fn sources(&self) -> &BackupSources {
@@ -90,11 +73,6 @@ impl Copier {
             return Ok(());
         };
         self.append(&mut draft, entries)?;
-        if self.is_source_on_trial && self.falls_behind(draft.time.filter(|_| !is_level)) {
-            tracing::info!("{} falls behind its own log", self.backup_sources.name());
-            self.backup_sources.turn_to_next();
-            return Ok(());
-        }
         if is_level && let Some(id) = draft.missing.pop() {
             let Some(part) = self.backup_sources.part(id)? else { return Ok(()) };
             self.writer.write(part)?;
@@ -104,36 +82,27 @@ impl Copier {
         } else if is_level {
             thread::sleep(PAUSE);
         }
-        self.report(&draft);
+        self.countdown.report(&draft.missing, format_args!("to copy from {}", self.backup_sources.name()));
         self.draft = Some(draft);
         Ok(())
     }
 
-    /// Whether the log has lately come more slowly than it grows. It has `reached` that ledger time, unless it is level.
-    fn falls_behind(&mut self, reached: Option<UnixTime>) -> bool {
-        let (Some(reached), Some((since, from))) = (reached, self.behind_since) else {
-            self.behind_since = reached.map(|time| (Instant::now(), time));
-            return false;
-        };
-        since.elapsed() > TIME_TO_GAIN && reached - from < since.elapsed()
-    }
-
     fn start(&mut self) -> Result<Draft, BackupError> {
         self.starts += 1;
-        if self.starts > MOST_STARTS + self.backup_sources.slow_calls() {
+        if self.starts > MOST_STARTS + self.backup_sources.slow_sources() {
             return Err(BackupError::TooSlow(self.backup_sources.shard()));
         }
-        self.is_source_on_trial = self.starts == 1 && self.backup_sources.turn_to_oldest_checkpoint();
+        if self.starts == 1 {
+            self.backup_sources.turn_to_oldest_checkpoint(Slot(0));
+        }
         let checkpoint = Arc::unwrap_or_clone(self.backup_sources.checkpoint()?);
         let (end, calendar) = (checkpoint.image.applied, checkpoint.image.calendar());
         tracing::info!("copying the checkpoint of slot {} from {}", end.slot, self.backup_sources.name());
-        // Profiles go last, as the next checkpoint will have most of them too.
-        let mut parts: Vec<_> = checkpoint.image.parts.iter().zip(checkpoint.parts.iter().copied()).collect();
-        parts.sort_by_key(|(key, _)| matches!(key, PartKey::Profiles(_)));
-        let missing = parts.into_iter().rev().map(|(_, id)| id).filter(|&id| !self.writer.has(id)).collect();
+        let mut missing = parts_in_order(&checkpoint);
+        missing.retain(|&id| !self.writer.has(id));
         let files =
             ShardFiles { checkpoint, segments: Vec::new(), end, witness: None, last_records: Vec::new() };
-        self.next_report = Instant::now() + BETWEEN_REPORTS;
+        self.countdown = Countdown::from_now();
         Ok(Draft {
             files,
             missing,
@@ -161,24 +130,16 @@ impl Copier {
             draft.time = Some(draft.calendar.map_or(entry.slot_time, |it| it.time));
             draft.files.end = entry.point;
             draft.take_record_of(&entry);
-            if entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty()) {
+            if has_record_to_come(&entry) {
                 draft.unrecorded = Some(entry.point.slot);
             }
-            draft.unwritten_bytes += size_of::<Entry>() + entry.body.len();
+            draft.unwritten_bytes += memory_of(&entry);
             draft.unwritten.push(entry);
             if draft.unwritten_bytes >= SEGMENT_BYTES {
                 draft.write_segment(&mut self.writer)?;
             }
         }
         Ok(())
-    }
-
-    fn report(&mut self, draft: &Draft) {
-        if !draft.missing.is_empty() && self.next_report <= Instant::now() {
-            self.next_report = Instant::now() + BETWEEN_REPORTS;
-            let left = draft.missing.iter().map(|id| id.bytes()).sum::<u64>().next_multiple_of(1 << 20);
-            tracing::info!("{} are left to copy from {}", Size(left), self.backup_sources.name());
-        }
     }
 
     /// Follows the log up to `slot`, until a committed entry shows that nothing before it is still to come. False if it
