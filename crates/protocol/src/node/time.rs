@@ -95,7 +95,10 @@ impl Node {
     pub(super) fn watch_clocks(&mut self, now: Now) {
         let findings = self.with_timekeeper(now, Timekeeper::watch);
         findings.event.into_iter().for_each(|event| self.cx.tell(event));
-        if let Some(slot) = self.last_closed_slot().filter(|_| findings.wants_entry) {
+        // Members whose lease runs out may have been given up, and an entry that nobody needs would then fork their logs (Rule 20).
+        if let Some(slot) =
+            self.last_closed_slot().filter(|_| findings.wants_entry && !self.is_lease_low(now))
+        {
             self.want_entry(slot);
         }
     }

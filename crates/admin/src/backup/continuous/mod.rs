@@ -32,5 +32,5 @@ pub use records::Progress;
 
 /// What the cluster's wall clocks said as `entry` was made.
 fn wall_time(entry: &types::Entry) -> types::UnixTime {
-    entry.time
+    entry.clocks().map_or(entry.slot_time, |it| it.wall)
 }
