@@ -212,7 +212,7 @@ impl BackupSources {
         };
         let others = self.replicas.iter().skip(1).map(|(other, _)| other.clone());
         if let Some(better) =
-            self.paces.note_behind(&name, self.began.elapsed(), last.time - UnixTime(0), others)
+            self.paces.note_behind(&name, self.began.elapsed(), last.slot_time - UnixTime(0), others)
         {
             tracing::info!("{name} falls behind its own log, so the copy goes on from {better}");
             self.turn_to(&better);
