@@ -19,7 +19,7 @@ pub struct MachineTime {
     pub time: UnixTime,
     /// How long before the call it was read, at most. A call ends with its quorum, so a far voter's reading is an earlier one.
     pub age: Duration,
-    /// The voter's life, and its monotonic clock at the same instant. Release 0.3 does not say.
+    /// The voter's life, and its monotonic clock at the same instant.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub monotonic: Option<(Incarnation, Moment)>,
     /// How far that clock bears its wall clock out. It counts only while slots tell the date, before version 17.

@@ -265,10 +265,6 @@ impl OpenEpoch {
             let closed = closed.map_err(|malformed| Disagreement::Protocol(malformed.0))?;
             if !id.is_witness() {
                 self.merge.handle_closed(*id, closed);
-                // A release up to 0.3 closes slots without a word on its results, and nothing waits for one.
-                if closed > Slot(0) && self.agreement.applied_by(*id).is_none() {
-                    self.agreement.hear(*id, Slot::NEVER, [])?;
-                }
             }
         }
         Ok(())
