@@ -37,6 +37,8 @@ pub enum Misfit {
 #[derive(Debug)]
 pub struct Resharder {
     ledger: Ledger,
+    /// The ledger time of an old shard whose slots told the time.
+    time_by_slots: UnixTime,
     /// The latest of the old shards' ledger times, and of their wall clocks.
     time: UnixTime,
     wall: UnixTime,
@@ -46,7 +48,7 @@ pub struct Resharder {
 }
 
 impl Resharder {
-    /// An empty shard whose log, in epoch 0, ends at `start`. The old shards are at ledger time `time`.
+    /// An empty shard whose log, in epoch 0, ends at `start`. Old shards that have no calendar are at ledger time `time`.
     pub fn new(
         shard: ShardId,
         settings: &Settings,
@@ -58,8 +60,9 @@ impl Resharder {
         let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
         Ok(Self {
             ledger: Ledger::at(&image, shard, settings, hash_key, memory)?,
-            time,
-            wall: time,
+            time_by_slots: time,
+            time: UnixTime(0),
+            wall: UnixTime(0),
             settled: Slot(0),
             currency: None,
         })
@@ -79,6 +82,8 @@ impl Resharder {
         if let Some(calendar) = old.calendar() {
             (self.time, self.wall) = (self.time.max(calendar.time), self.wall.max(calendar.latest()));
             self.ledger.state.idempotency_table.wall_millis = Some(self.wall.millis());
+        } else if old.applied().slot > Slot(0) {
+            (self.time, self.wall) = (self.time.max(self.time_by_slots), self.wall.max(self.time_by_slots));
         }
         let (new, old) = (&mut self.ledger.state, old.state);
         let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);

@@ -127,8 +127,8 @@ fn jump_from(then: UnixTime, now: UnixTime) -> String {
         );
     }
     format!(
-        "ledger time will jump forward by {}, to this machine's {}, and holds that end before then will expire; if that clock is \
-         wrong, set it before you start the cluster",
+        "ledger time must jump forward by {}, to this machine's {}, and holds that end before then will expire; `clockwork dev` \
+         does that at once; otherwise check the clocks and run `clockwork recover accept-time`, or it takes half that long",
         about(now - then),
         date(now)
     )

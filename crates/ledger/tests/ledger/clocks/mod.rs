@@ -181,7 +181,7 @@ fn the_calendar_begins_at_the_time_of_its_first_slot_and_no_image_has_it_before(
 #[test]
 fn a_restore_under_clocks_that_are_ahead_does_not_believe_them() {
     let restore = Phase { error: LEAP, ..phase(100, What::Restore) };
-    assert_eq!(play(&[calm(100), restore, calm(100)], 0).early, 0);
+    assert_eq!(play(&[calm(100), wrong(10, LEAP), restore, calm(100)], 0).early, 0);
 }
 
 #[test]

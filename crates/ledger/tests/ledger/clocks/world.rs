@@ -249,7 +249,7 @@ impl World {
     fn restore(&mut self) {
         for shard in [&mut self.shard, &mut self.twin] {
             let settings = Settings { id_memory: 2 * ID_MEMORY, ..shard.settings };
-            shard.now_millis = shard.ledger.calendar().unwrap().time.millis();
+            shard.now_millis = shard.ledger.calendar().unwrap().wall.millis();
             *shard =
                 reshard(crate::support::SHARD.0, settings, std::slice::from_mut(shard), |_| true).unwrap();
         }
