@@ -82,7 +82,7 @@ Replicas that are restored on separate machines cannot agree on a time to accept
 
 **The model** has one shard and steps of a second. [Its output](../data/calendar/model-output.txt) is from `python3 journal/data/calendar/model.py 2000`. Leaving out any of its 14 parts fails it.
 
-Its seed 504 breaks its own check, which allows a full table only within 300 s of a fault. That check is too narrow, and the rule is right. A leap of 370 s had left 21 s of IDs that were never far enough ahead to be spent.
+Its seed 504 breaks its own check, which allows a full table only within 300 s of a fault. That check is too narrow, and the rule is right. A leap of 370 s had left 22 s of IDs that were still in the table when ledger time came near them.
 When their time came they had to be kept beside the new ones. At each of the 11 refusals, all 528 IDs in the table were within the retry window, and forgetting any would have broken that promise.
 
 **The real ledger** goes through such stories in `crates/ledger/tests/ledger/clocks`, with the archive's real rule, at a peak with a tenth to spare. It adds what the model lacked: vouching, acceptance, splits, restores,
