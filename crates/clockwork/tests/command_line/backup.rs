@@ -367,7 +367,7 @@ fn a_restored_cluster_serves_with_clocks_behind_its_backup_and_takes_no_ledger_t
     let time = now() + Duration::from_secs(20);
     fs::write(&path, admin::backup::Manifest { time, ..manifest }.encode()).unwrap();
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
-    let restored = Harness::restored(&old.path().join("new"));
+    let mut restored = Harness::restored(&old.path().join("new"));
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
     let record = arbiter::connect(restored.cluster(), credentials)
         .report(types::ShardId(0))
