@@ -8,6 +8,8 @@ Severity: a test that fails now and then. Status: fixed. Date: 2027-01-09.
 
 **Cause.** We did not reproduce it, and its message showed no positions. By reading, the test took the feed's contents first and archived afterward, while a full feed may drop its oldest file in between.
 
-**Fix.** It reads the feed after each archiver's run, and makes the same demand. An archiver that skips what the feed still has fails it as before. The message now shows both ranges. Nobody else has checked this change.
+**Fix.** The first fix read the feed after each archiver's run. A review found that weaker: an archiver that skips a file which the feed then drops would pass, and so would an empty feed.
+Now the nodes restart with a larger `feed_bytes` once the gap exists, so nothing more is dropped. The test reads the feed first, as it used to, and demands changes of both shards in it.
+If it fails again, the explanation above was wrong, and the message shows both ranges.
 
 **Cost.** None.

@@ -303,12 +303,21 @@ fn a_gap_that_hides_a_split_is_a_gap_in_the_child_too_and_the_child_is_archived_
         let reach = harness.run("feed --reach --no-scrub --json").json();
         reach["nodes"].as_array()?.iter().all(|it| it["oldest_slot"].as_u64() > Some(cut.0 + 1)).then_some(())
     });
+    // A full feed may drop its oldest file at any append. One with room keeps all that it has now.
+    let file = fs::read_to_string(harness.local().file()).unwrap();
+    let roomy = file.replace("feed_bytes = \"1MiB\"", "feed_bytes = \"64MiB\"");
+    assert_ne!(roomy, file);
+    fs::write(harness.local().file(), roomy).unwrap();
+    harness.run("wait --seconds 90").exits(0);
+    harness.run("restart").exits(0);
+    harness.run("wait --seconds 90").exits(0);
+
+    let kept = positions_through(Slot::NEVER, &read(&harness, "--from oldest"));
+    assert_eq!(BTreeSet::from_iter(kept.iter().map(|(_, place)| place >> 32)), [0, 1].into(), "their shards");
     harness.run("feed --from start").fails_with("no longer reaches back");
     harness.run("archive --to out --until-now").fails_with("--accept-gap");
     for (place, options) in [("out", "--accept-gap"), ("begun-later", "")] {
         harness.run(&format!("archive --to {place} --until-now {options}")).exits(0);
-        // A full feed may drop its oldest file at any append, so what it had before the archiver ran is no measure.
-        let kept = positions_through(Slot::NEVER, &read(&harness, "--from oldest"));
         let archive = archive_at(&harness.path().join(place));
         let has = archived(&archive).unwrap().1;
         let ends = |it: &[(u64, i64)]| (it.first().copied(), it.last().copied());
