@@ -161,6 +161,9 @@ pub(crate) fn start_arbiter_caller(
         // A node keeps calling through an outage. Its log gets a line whenever the reason changes, as each has its own remedy.
         let mut logged: Option<(Instant, String)> = None;
         for (life, request) in requests {
+            if let ArbiterRequest::Swap(configuration) = &request {
+                _ = pause::at("swap", configuration.shard.0);
+            }
             let report = arbiter.ask(&request);
             let verdict = match &report {
                 Ok(report) => gate.pass(report),

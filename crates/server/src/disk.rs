@@ -185,9 +185,19 @@ impl Folders {
     }
 }
 
+/// No call is waiting meanwhile, so the disk does not count as hung.
+fn pause_before(job: &Job) {
+    let fetched = match job {
+        Job::StorePart { bytes, .. } | Job::RepairFeed { blocks: bytes, .. } => bytes.len(),
+        _ => 0,
+    };
+    _ = pause::at(format_args!("job-{}", <&str>::from(job)), fetched);
+}
+
 fn work(life: Life, store: &Store<FileDisk>, warmer: &Warmer, disk_task: DiskTask, inbox: &Inbox) {
     match disk_task {
         DiskTask::Run(job) => {
+            pause_before(&job);
             let started = Instant::now();
             let result = store.run(job);
             // The first touch of memory delays every thread of a virtual machine, so a replica gets its ledger, and

@@ -42,4 +42,5 @@ pub(crate) fn log(member: MemberId, event: &Event) {
         _ if event.is_alarm() => tracing::error!(event = name, witness_of, "{event}"),
         _ => tracing::info!(event = name, witness_of, "{event}"),
     }
+    _ = pause::at(format_args!("event-{name}"), event);
 }

@@ -16,7 +16,7 @@ use crate::{
 ///
 /// `Recover`, `Clear`, `Install` and `Erase` run alone. `Remove` never overlaps `WritePart`, `WritePage` or `StorePart`, nor one
 /// `Publish`, `AppendFeed`, `ExtendFeed` or `RepairFeed` another of its kind.
-#[derive(Debug)]
+#[derive(Debug, strum::IntoStaticStr)]
 pub enum Job {
     /// Write and sync a batch of the log.
     Append(Batch),

@@ -471,8 +471,6 @@ pub enum Bug {
     StoppedHolderLooksErased,
     /// The feed keeps the blocks of entries that an accepted loss gave up.
     FeedKeepsWhatWasGivenUp,
-    /// A joiner appends fetched entries although a replay for the feed has appended them meanwhile.
-    AppendOvertakenEntries,
     /// The last entries of an idle log have no batch behind them.
     NoEndMark,
     /// The scrub answers a log's file that is missing or has lost its label only with a checkpoint.

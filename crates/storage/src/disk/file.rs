@@ -9,6 +9,7 @@ use std::sync::Arc;
 use rustix::fs::{Advice, FallocateFlags, OFlags};
 use rustix::io::Errno;
 
+use super::fault::{PathOf, call};
 use super::io_priority::IoPriority;
 use super::{Access, Activity, Disk, DiskFaults, DiskFile};
 use crate::StoreError;
@@ -145,7 +146,10 @@ impl Disk for FileDisk {
 
     fn create(&self, name: &str, bytes: u64, access: Access) -> io::Result<OpenFile> {
         self.device.faults.before_write()?;
-        let file = self.activity.count(|| private_file().create_new(true).open(self.root.join(name)))?;
+        let path = self.root.join(name);
+        let file = call(&self.activity, "disk-create", path.display(), || {
+            private_file().create_new(true).open(&path)
+        })?;
         let reserve = || rustix::fs::fallocate(&file, FallocateFlags::empty(), 0, bytes);
         match self.reserves_space.then(|| self.activity.count(reserve)) {
             // No space is wanted yet, the file system cannot set it aside, or there is none to set aside.
@@ -164,11 +168,13 @@ impl Disk for FileDisk {
     }
 
     fn rename(&self, from: &str, to: &str) -> io::Result<()> {
-        self.activity.count(|| fs::rename(self.root.join(from), self.root.join(to)))
+        let to = self.root.join(to);
+        call(&self.activity, "disk-rename", to.display(), || fs::rename(self.root.join(from), &to))
     }
 
     fn remove(&self, name: &str) -> io::Result<()> {
-        self.activity.count(|| fs::remove_file(self.root.join(name)))
+        let path = self.root.join(name);
+        call(&self.activity, "disk-remove", path.display(), || fs::remove_file(&path))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -186,9 +192,10 @@ impl Disk for FileDisk {
     }
 
     fn sync_directory(&self, directory: &str) -> io::Result<()> {
-        self.activity.count(|| {
+        let path = self.root.join(directory);
+        call(&self.activity, "disk-sync", path.display(), || {
             self.device.faults.before_sync()?;
-            File::open(self.root.join(directory))?.sync_all()
+            File::open(&path)?.sync_all()
         })
     }
 }
@@ -210,7 +217,9 @@ impl DiskFile for OpenFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
-        self.activity.count(|| self.file.read_exact_at(buffer, offset))
+        let (path, length) = (PathOf(&self.file), buffer.len());
+        let details = format_args!("{path} {offset} {length}");
+        call(&self.activity, "disk-read", details, || self.file.read_exact_at(buffer, offset))
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
@@ -221,7 +230,9 @@ impl DiskFile for OpenFile {
             // This waits for as long as the sync of any log on the device hangs.
             self.activity.count(|| self.io_priority.give_way(bytes.len()));
         }
-        let outcome = self.activity.count(|| self.file.write_all_at(bytes, offset));
+        let (path, length) = (PathOf(&self.file), bytes.len());
+        let details = format_args!("{path} {offset} {length}");
+        let outcome = call(&self.activity, "disk-write", details, || self.file.write_all_at(bytes, offset));
         if self.is_log && outcome.is_err() {
             // No sync follows, and the other folders of the device would wait for it for ever.
             self.io_priority.note_log_sync();
@@ -230,7 +241,8 @@ impl DiskFile for OpenFile {
     }
 
     fn sync(&self) -> io::Result<()> {
-        let outcome = self.activity.count(|| self.faults.before_sync().and_then(|()| self.file.sync_data()));
+        let sync = || self.faults.before_sync().and_then(|()| self.file.sync_data());
+        let outcome = call(&self.activity, "disk-sync", PathOf(&self.file), sync);
         if self.is_log {
             self.io_priority.note_log_sync();
         }

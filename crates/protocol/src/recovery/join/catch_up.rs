@@ -189,9 +189,7 @@ impl CatchUp {
         let counts = |entry: &Entry| still_counts(configuration, Mark::of(entry));
         // While they waited for room, a replay for the feed may have put the same entries into the log.
         let is_overtaken = self.fetched.entries.front().is_some_and(|it| it.point.slot <= log.end().slot);
-        if is_overtaken && !Bug::AppendOvertakenEntries.is_planted()
-            || !self.fetched.entries.iter().all(counts)
-        {
+        if is_overtaken || !self.fetched.entries.iter().all(counts) {
             self.fetched = Fetched::default();
         }
         while let Some(entry) = self.fetched.entries.pop_front_if(|entry| log.admits(entry.body.len())) {
