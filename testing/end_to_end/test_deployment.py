@@ -11,7 +11,7 @@ from urllib.request import urlopen
 
 import boto3
 import pytest
-from processes import BINARY, ROOT, TIMEOUT, Background, eventually
+from processes import BINARY, ROOT, TIMEOUT, eventually, start_in
 from seaweedfs import KEY, SECRET, SeaweedFs
 
 
@@ -39,7 +39,7 @@ def endpoint(tmp_path_factory):
             yield f"http://127.0.0.1:{store.port}"
         return
     # The shell runs moto in place of our program, whose path it gets as $0.
-    server = Background(folder, ["s3"], "info", ["sh", "-c", "exec moto_server --host 127.0.0.1 --port 0"])
+    server = start_in(folder, ["s3"], "info", ["sh", "-c", "exec moto_server --host 127.0.0.1 --port 0"])
     try:
         url = server.wait_for(r"Running on (http://[\d.:]+)")[1]
         s3 = boto3.client("s3", "us-east-1", endpoint_url=url, aws_access_key_id=KEY, aws_secret_access_key=SECRET)
@@ -64,7 +64,7 @@ def test_every_process_of_a_deployed_cluster_is_scraped_and_runs_on(tmp_path, en
         assert ran.returncode == 0, ran.stderr
 
     def start(line, *variables):
-        started.append(Background(tmp_path, line.split(), "info", [*keys, *variables]))
+        started.append(start_in(tmp_path, line.split(), "info", [*keys, *variables]))
         stack.callback(started[-1].kill)
 
     def expect_metric(address, pattern):

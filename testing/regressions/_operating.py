@@ -1,5 +1,6 @@
 """What the scripts about the operator's tools share: a small cluster, and short ways to drive it."""
 
+import functools
 import re
 import struct
 import subprocess
@@ -8,6 +9,7 @@ import time
 import traceback
 from pathlib import Path
 
+import lib
 from lib import Cluster, Wire, give_up, new_id
 
 CONTROL = "--control" in sys.argv
@@ -36,11 +38,7 @@ def verdict(held, saw):
     sys.exit(0 if held else 1)
 
 
-def until(test, seconds):
-    end = time.time() + seconds
-    while not (found := test()) and time.time() < end:
-        time.sleep(0.05)
-    return found
+until = functools.partial(lib.until, every=0.05)
 
 
 def need(what, test, seconds=30):
@@ -72,12 +70,6 @@ class Ledger(Cluster):
         if (r := s.cli("wait", "--seconds", seconds)).returncode:
             give_up("the cluster is not whole: " + words(r)[-300:])
         return s
-
-    def kill_all(s):
-        for process in s.procs.values():
-            process.kill()
-        for process in s.procs.values():
-            process.wait()
 
     def reread(s):
         s.text = Path(s.file).read_text()

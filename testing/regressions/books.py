@@ -5,10 +5,9 @@ import json
 import os
 import subprocess
 import sys
-import time
 from pathlib import Path
 
-from lib import Cluster, give_up, key
+from lib import Cluster, give_up, key, until
 
 
 class Books(Cluster):
@@ -20,11 +19,8 @@ class Books(Cluster):
         s.up(edges)
         s.start("archive")
         s.files = 0
-        for _ in range(2):
-            if s.cli("exceptions").returncode == 0:
-                return
-            time.sleep(0.25)
-        give_up("the archive did not start")
+        if not until(lambda: s.cli("exceptions").returncode == 0, 60):
+            give_up("the archive did not start")
 
     def ok(s, *call, **more):
         answer = s.call(*call, **more)

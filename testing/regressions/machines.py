@@ -4,8 +4,6 @@ Machine N is the address 127.0.N.1. As loopback addresses do not tell machines a
 Its processes run with the group 5000+N, by which nft tells their packets apart. Needs a network namespace of its own.
 """
 
-import atexit
-import json
 import os
 import re
 import shutil
@@ -15,12 +13,11 @@ import ssl
 import struct
 import subprocess
 import sys
-import tempfile
 import time
 import tomllib
 from pathlib import Path
 
-from lib import OUT, Wire, give_up, log_to, new_id
+from lib import OUT, Temporary, Wire, give_up, new_id, until
 
 SMALL = {
     "log_bytes": "16MiB",
@@ -48,22 +45,10 @@ def verdict(broken, text):
     sys.exit(1 if broken else 0)
 
 
-def until(test, seconds, every=0.1):
-    end = time.time() + seconds
-    while not (found := test()):
-        if time.time() > end:
-            return False
-        time.sleep(every)
-    return found
-
-
-class World:
+class World(Temporary):
     def __init__(s, nodes, spares=(), replicas=2, voters=None, sites=None, routers=(), options=(), binary=None, **sets):
-        s.bin, s.procs, s.env, s.t0, s.cuts = os.path.abspath(binary or sys.argv[1]), {}, {}, time.time(), []
-        s.dir = tempfile.mkdtemp(prefix="cw-", dir=os.environ.get("REGRESSION_TMP"))
-        s.file = s.dir + "/cluster.toml"
-        atexit.register(s.close)
-        signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+        super().__init__(binary or sys.argv[1])
+        s.t0, s.cuts = time.time(), []
         a = ["init", "--hosts", hosts(nodes), "--replicas", replicas, "--no-archive", "--no-configuration", *options]
         for flag, ms in (("--spares", spares), ("--arbiter", voters), ("--routers", routers)):
             if ms:
@@ -115,9 +100,7 @@ class World:
 
     def cli(s, *a, timeout=150):
         try:
-            return subprocess.run(
-                [s.bin, *map(str, a)], env=dict(os.environ, CLOCKWORK_CLUSTER=s.file), capture_output=True, text=True, timeout=timeout, check=False
-            )
+            return super().cli(*a, timeout=timeout)
         except subprocess.TimeoutExpired:
             return subprocess.CompletedProcess(a, 124, "", "the command did not end")
 
@@ -129,14 +112,8 @@ class World:
     def start(s, n, m=None):
         m = m or s.machine(n)
         kind = re.match("arbiter|spare|router|", n)[0] or "node"
-        log = log_to(f"{s.dir}/{n}@{m}.log")
-        s.procs[n, m] = subprocess.Popen(
-            [s.bin, kind, "--name", n, "--cluster", f"{s.dir}/m{m}/cluster.toml"],
-            stdout=log,
-            stderr=log,
-            group=5000 + m,
-            env=dict(os.environ, **s.env.get(m, {})),
-        )
+        words = [kind, "--name", n, "--cluster", f"{s.dir}/m{m}/cluster.toml"]
+        s.launch((n, m), words, f"{n}@{m}.log", group=5000 + m, env=dict(os.environ, **s.env.get(m, {})))
 
     def proc(s, n):
         return s.procs.get((n, s.machine(n)))
@@ -198,9 +175,6 @@ class World:
             give_up(r.stderr)
         return s
 
-    def status(s):
-        return json.loads(s.cli("status", "--json").stdout.splitlines()[-1])
-
     def shard(s, n=0):
         return s.status()["shards"][n]
 
@@ -240,10 +214,3 @@ class World:
 
     def read(s, account, **k):
         return s.ask(3, 0, account, **k)
-
-    def close(s):
-        for p in s.procs.values():
-            p.kill()
-            p.wait()
-        if not os.environ.get("KEEP"):
-            shutil.rmtree(s.dir, ignore_errors=True)

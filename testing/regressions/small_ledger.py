@@ -10,7 +10,7 @@ import time
 import traceback
 from pathlib import Path
 
-from lib import OUT, Cluster, Wire, give_up, key, new_id
+from lib import OUT, Cluster, Wire, give_up, key, new_id, until
 
 CONTROL = "--control" in sys.argv[2:]
 SMALL = {
@@ -42,15 +42,6 @@ def say(*words):
 def verdict(held, saw):
     print(("held: " if held else "BUG: ") + saw, flush=True)
     sys.exit(0 if held else 1)
-
-
-def until(test, seconds, every=0.1):
-    end = time.time() + seconds
-    while not (found := test()):
-        if time.time() > end:
-            return False
-        time.sleep(every)
-    return found
 
 
 def need(what, test, seconds=30):
