@@ -1,13 +1,33 @@
 import os
+import time
 
 import pytest
 from clients import Curl, Line
+from launcher import times
 from processes import Cluster
 
 
 def pytest_xdist_auto_num_workers():
     """Each worker keeps a cluster or two on their schedule."""
-    return len(os.sched_getaffinity(0)) // 8
+    return len(os.sched_getaffinity(0)) // 6
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_protocol(item):
+    """Records each test's time, with that of its fixtures and of all processes that run meanwhile."""
+    times.adopt_orphans()
+    times.record("end-to-end", item.nodeid)
+    item.has_failed, start, cpu_before = False, time.monotonic(), times.cpu_seconds(os.getpid())
+    outcome = yield
+    times.record("end-to-end", item.nodeid, not item.has_failed, time.monotonic() - start, times.cpu_seconds(os.getpid()) - cpu_before)
+    return outcome
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport(item):
+    report = yield
+    item.has_failed |= report.failed
+    return report
 
 
 @pytest.fixture(scope="session")

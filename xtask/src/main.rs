@@ -8,8 +8,10 @@ mod previous_release;
 mod python;
 mod regressions;
 mod seaweedfs;
+mod stage;
 mod tally;
 mod test;
+mod times;
 mod tools;
 
 use std::path::Path;
@@ -29,6 +31,17 @@ enum Task {
     Lint,
     /// Runs every test, doc tests included. What they need and the machine lacks is fetched from Debian, PyPI and crates.io.
     Test(test::Args),
+    /// Shows how long the stages and the slowest tests of the last run took.
+    Times {
+        /// Write the slow tests to .config/slow-tests.tsv, so that they start first. Use it after a whole run on an idle machine.
+        #[arg(long)]
+        keep: bool,
+    },
+    /// Runs a command, and records its time.
+    #[command(hide = true)]
+    Timed(times::Timed),
+    /// Fetches and builds what the tests need. After `. target/tools.env`, nextest, pytest and the regression scripts can be run by hand.
+    Tools,
     /// Runs the scripts that stage past and open bugs on real processes. It needs root.
     Regressions(regressions::Args),
     /// Runs the simulator: `--seeds N` for a campaign, `--seed X` for one run and its trace.
@@ -60,6 +73,9 @@ fn main() -> anyhow::Result<ExitCode> {
         Task::Dependencies => dependencies::run(),
         Task::Lint => lint::run(),
         Task::Test(args) => return Ok(test::run(&args).exit_code()),
+        Task::Times { keep } => times::run(keep),
+        Task::Timed(timed) => return timed.run(),
+        Task::Tools => tools::obtain(),
         Task::Regressions(args) => regressions::run(&args),
         Task::Sim { args } => {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))

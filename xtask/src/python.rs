@@ -52,7 +52,7 @@ impl Python {
     }
 
     /// Lets `command` find the environment's programs, and a curl and libraries that had to be unpacked.
-    pub fn surround(&self, mut command: Command) -> anyhow::Result<Command> {
+    fn surround(&self, mut command: Command) -> anyhow::Result<Command> {
         let unpacked = ["lib", "usr/lib"].map(|folder| {
             debian::PYTHON.folder().join(folder).join(format!("{}-linux-gnu", env::consts::ARCH))
         });
@@ -71,9 +71,10 @@ impl Python {
         finish(self.pip_install()?.arg("--requirement").arg(requirements))
     }
 
-    /// Installs `clients/python` as a user would, but in the tests' profile, whose dependencies are mostly built.
+    /// Installs `clients/python` as a user would, but in the tests' profile. Cargo locks its folder, so this build has its own.
     pub fn install_package(&self) -> anyhow::Result<()> {
         let mut pip = self.pip_install()?;
+        pip.env("CARGO_TARGET_DIR", root().join("target/python-package"));
         pip.args(["--force-reinstall", "--no-build-isolation", "--config-settings=build-args=--profile dev"]);
         finish(pip.arg(root().join("clients/python")))
     }

@@ -10,6 +10,8 @@ use anyhow::Context;
 /// The exit code of pytest, and of the runner of the regression scripts, if a filter leaves nothing to run.
 pub const NO_TEST_MATCHED: i32 = 5;
 
+const LAST_LINES: usize = 150;
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Tally {
     passed: u64,
@@ -18,13 +20,14 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Runs a test runner, passes its output on, and adds what it reports.
-    pub fn run(&mut self, runner: &mut Command) -> anyhow::Result<()> {
-        self.run_excusing(runner, None)
-    }
-
-    /// The same, for a runner that may end with the exit code `excused`.
-    pub fn run_excusing(&mut self, runner: &mut Command, excused: Option<i32>) -> anyhow::Result<()> {
+    /// Runs a test runner, passes its output on behind `label`, and adds what it reports. It may end with the exit code `excused`.
+    /// Returns its last lines.
+    pub fn run(
+        &mut self,
+        runner: &mut Command,
+        label: &str,
+        excused: Option<i32>,
+    ) -> anyhow::Result<Vec<String>> {
         let (output, input) = io::pipe()?;
         let child = runner.env("NO_COLOR", "1").env("CARGO_TERM_COLOR", "never");
         let child = child.stdout(input.try_clone()?).stderr(input).spawn();
@@ -32,18 +35,19 @@ impl Tally {
         runner.stdout(Stdio::null()).stderr(Stdio::null());
         let mut child = child.with_context(|| format!("cannot start {runner:?}"))?;
 
-        let failed_before = self.failed;
+        let (failed_before, mut lines) = (self.failed, Vec::new());
         for line in BufReader::new(output).split(b'\n') {
             let line = String::from_utf8_lossy(&line?).into_owned();
-            println!("{line}");
+            println!("{label}{line}");
+            lines.push(format!("{label}{line}"));
             self.add_if_summary(&line);
         }
         let status = child.wait()?;
         let is_excused = excused.is_some() && status.code() == excused;
         if !status.success() && !is_excused && self.failed == failed_before {
-            self.add_error(&anyhow::anyhow!("{runner:?} ended with {status}"));
+            self.add_error(&anyhow::anyhow!("{label}ended with {status}"));
         }
-        Ok(())
+        Ok(lines.split_off(lines.len().saturating_sub(LAST_LINES)))
     }
 
     /// What kept tests from running, such as a build that failed, counts as one failed test.
@@ -56,8 +60,12 @@ impl Tally {
         self.skipped += count;
     }
 
+    pub fn has_passed(&self) -> bool {
+        self.failed == 0
+    }
+
     pub fn exit_code(&self) -> ExitCode {
-        if self.failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+        if self.has_passed() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
     }
 
     /// Every runner sums up in counts such as `3 passed`. The output of a test that nextest shows is indented and
@@ -102,7 +110,7 @@ mod tests {
 
     fn tally_of(script: &str) -> String {
         let mut tally = Tally::default();
-        tally.run(Command::new("sh").args(["-c", script])).unwrap();
+        tally.run(Command::new("sh").args(["-c", script]), "", None).unwrap();
         tally.to_string()
     }
 

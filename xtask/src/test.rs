@@ -1,41 +1,39 @@
-//! `cargo xtask test`.
+//! `cargo xtask test`: runs the stages, each as soon as it may.
 
-use std::fs::File;
 use std::process::Command;
+use std::sync::OnceLock;
 use std::time::Instant;
-use std::{env, thread};
+use std::{fs, thread};
 
+use clap::ValueEnum;
+
+use crate::stage::{self, Choice, Stage};
 use crate::tally::{NO_TEST_MATCHED, Tally};
-use crate::tools::Tools;
-use crate::{cargo, finish, joined, regressions, root};
-
-/// The package whose tests start real processes.
-const BINARY: &str = "clockwork";
-
-/// Every other package with Rust tests. They are built apart, or the simulator's planted bugs would get into the binary.
-const LIBRARIES: &[&str] = &["--workspace", "--exclude", BINARY, "--exclude", "clockwork-python"];
-
-/// Its tests need no tool, and no verdict of theirs depends on time.
-const SIMULATOR: &str = "package(=clockwork-sim)";
-
-const CORES_FOR_TWO_SUITES: usize = 16;
-
-/// Nextest cannot run doc tests, so they share one timeout, which includes their compilation.
-const DOC_TESTS_TIMEOUT: &str = "20m";
+use crate::times::{self, Row, WHOLE};
+use crate::{joined, regressions, root};
 
 #[derive(clap::Args)]
 pub struct Args {
     /// Run only the tests whose names contain this.
     filter: Option<String>,
     /// Run only the deterministic crates and the simulator's scenarios, which need no network and no cluster.
-    #[arg(long)]
+    #[arg(long, conflicts_with_all = ["stage", "failed"])]
     fast: bool,
+    /// Run the checks of the code too, as `.ci/run` does.
+    #[arg(long)]
+    checks: bool,
+    /// Run only these stages, and what they need.
+    #[arg(long, value_delimiter = ',')]
+    stage: Vec<Stage>,
+    /// Run only what has failed since the last whole run began, and has not passed since.
+    #[arg(long, conflicts_with = "filter")]
+    failed: bool,
 }
 
 /// The last line of output is the tally, whatever happens.
 pub fn run(args: &Args) -> Tally {
     let mut tally = Tally::default();
-    let outcome = if args.fast { run_fast(args, &mut tally) } else { run_all(args, &mut tally) };
+    let outcome = if args.fast { run_fast(args, &mut tally) } else { run_stages(args, &mut tally) };
     if let Err(error) = outcome {
         tally.add_error(&error);
     }
@@ -44,117 +42,149 @@ pub fn run(args: &Args) -> Tally {
 }
 
 fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
-    tally.run(nextest(args)?.args(LIBRARIES).args(["--profile", "fast"]))
+    let [program, word] = stage::nextest()?;
+    let mut nextest = Command::new(program);
+    nextest.current_dir(root()).arg(word).args(["run", "--profile", "fast", "--workspace"]);
+    nextest.args(["--exclude", "clockwork", "--exclude", "clockwork-python"]);
+    nextest.args(&args.filter).args(args.filter.is_some().then_some("--no-tests=pass"));
+    tally.run(&mut nextest, "", None).map(drop)
 }
 
-/// Compilers and simulations take every core, so they share the first stage, and all have ended before the first cluster starts.
-fn run_all(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
-    let start = Instant::now();
-    let ended = |stage| println!("After {} s: {stage}", start.elapsed().as_secs());
-    let tools = thread::scope(|scope| {
-        let tools = scope.spawn(|| Tools::obtain().inspect(|_| ended("the tools are ready")));
-        let mut simulator = built_simulator(args)?;
-        ended("the libraries are built");
-        side_by_side(
-            tally,
-            |tally| tally.run(&mut simulator).inspect(|()| ended("the simulator is tested")),
-            |_| {
-                finish(nextest(args)?.args(["--package", BINARY, "--no-run"]))
-                    .inspect(|()| ended("the binary is built"))
-            },
-        )?;
-        joined(tools)
-    })?;
-    let test_rust =
-        |packages: &[&str], tally: &mut Tally| tally.run(tools.surround(nextest(args)?)?.args(packages));
-    let others = format!("not {SIMULATOR}");
-    let others = [LIBRARIES, &["--filterset", &others]].concat();
-    side_by_side(tally, |tally| test_rust(&others, tally), |tally| test_docs(args, tally))?;
-    ended("the other libraries are tested");
-    side_by_side(
-        tally,
-        |tally| test_rust(&["--package", BINARY], tally),
-        |tally| test_end_to_end(&tools, args.filter.as_deref(), tally),
-    )?;
-    ended("the clusters are tested");
-    // Several of these put a cluster under heavy load, so nothing runs beside them.
-    regressions::test(&tools, args.filter.as_deref(), tally)
-        .inspect(|()| ended("the regression scripts have run"))
-}
-
-/// Builds the tests of all libraries. The command that it returns runs the simulator's without building, which would wait for
-/// any other build, and yields to the compilers.
-fn built_simulator(args: &Args) -> anyhow::Result<Command> {
-    let built = env::current_exe()?.with_file_name("library-tests.json");
-    let mut list = nextest_program()?;
-    list.args(["list", "--list-type=binaries-only", "--message-format=json"]).args(LIBRARIES);
-    finish(list.stdout(File::create(&built)?))?;
-    let (run, mut nice) = (nextest(args)?, Command::new("nice"));
-    nice.current_dir(root()).arg(run.get_program()).args(run.get_args());
-    nice.args(["--filterset", SIMULATOR, "--binaries-metadata"]).arg(built);
-    Ok(nice)
-}
-
-/// Runs two suites at once, or in turn on a small machine.
-fn side_by_side(
-    tally: &mut Tally,
-    first: impl FnOnce(&mut Tally) -> anyhow::Result<()>,
-    second: impl FnOnce(&mut Tally) -> anyhow::Result<()> + Send,
-) -> anyhow::Result<()> {
-    if thread::available_parallelism()?.get() < CORES_FOR_TWO_SUITES {
-        return first(tally).and_then(|()| second(tally));
-    }
-    let mut apart = Tally::default();
-    let outcome = thread::scope(|scope| {
-        let second = scope.spawn(|| second(&mut apart));
-        first(tally).and(joined(second))
-    });
-    *tally += apart;
-    outcome
-}
-
-fn test_docs(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
-    let mut doc_tests = Command::new("timeout");
-    doc_tests.arg(DOC_TESTS_TIMEOUT).arg(cargo().get_program()).current_dir(root());
-    tally.run(
-        doc_tests.args(["test", "--doc", "--no-fail-fast", "--quiet"]).args(LIBRARIES).args(&args.filter),
-    )
-}
-
-/// Runs each test in a process of its own, with the timeouts in `.config/nextest.toml`.
-fn nextest(args: &Args) -> anyhow::Result<Command> {
-    let mut command = nextest_program()?;
-    command.arg("run").args(&args.filter).args(args.filter.is_some().then_some("--no-tests=pass"));
-    Ok(command)
-}
-
-/// A machine that lacks nextest gets it built under `target`.
-fn nextest_program() -> anyhow::Result<Command> {
-    let own = root().join("target/nextest-install");
-    let is_there = |command: &mut Command| {
-        command.args(["nextest", "show-config", "version"]).output().is_ok_and(|it| it.status.success())
+/// The stages to run, with those that they need.
+fn plan<'a>(args: &'a Args, recorded: &[Row]) -> Vec<(Stage, Choice<'a>)> {
+    let failures =
+        |stage: Stage| recorded.iter().filter(move |it| !it.has_passed && it.stage == stage.to_string());
+    let is_wanted = |stage: Stage| {
+        let is_named = if args.stage.is_empty() {
+            args.checks || !stage.is_check()
+        } else {
+            args.stage.contains(&stage)
+        };
+        is_named && (!args.failed || failures(stage).next().is_some())
     };
-    let mut command = cargo();
-    if !is_there(&mut cargo()) {
-        let program = own.join("bin/cargo-nextest");
-        if !program.exists() {
-            finish(cargo().args(["install", "cargo-nextest", "--locked", "--debug", "--root"]).arg(&own))?;
+    let all = || Stage::value_variants().iter().copied();
+    let is_planned =
+        |stage: &Stage| is_wanted(*stage) || all().any(|it| is_wanted(it) && it.needs().contains(stage));
+    let choice = |stage| {
+        let failed = Vec::from_iter(failures(stage).filter(|it| it.name != WHOLE).map(|it| it.name.clone()));
+        // A stage that was cut short has no row for the tests that it never began.
+        let has_ended = !failures(stage).any(|it| *it == Row::unfinished(&it.stage, WHOLE));
+        match &args.filter {
+            Some(word) => Choice::Containing(word),
+            None if args.failed && has_ended && !failed.is_empty() => Choice::Named(failed),
+            None => Choice::All,
         }
-        command = Command::new(program);
-    }
-    command.current_dir(root()).arg("nextest");
-    Ok(command)
+    };
+    all().filter(is_planned).map(|stage| (stage, choice(stage))).collect()
 }
 
-/// Drives the edge with curl, schemathesis and pyiso8583, the cluster with the Python package, and the nodes'
-/// metrics with promtool and Chromium. The binary's own tests have just built it.
-fn test_end_to_end(tools: &Tools, filter: Option<&str>, tally: &mut Tally) -> anyhow::Result<()> {
-    let mut pytest = tools.python()?;
-    // A filter may be a Rust path, which is no expression to pytest.
-    let keyword = filter.unwrap_or_default().replace("::", " and ");
-    pytest
-        .args(["-m", "pytest", "-k", keyword.trim_end_matches(" and ")])
-        .current_dir(root().join("testing/end_to_end"));
-    pytest.env("CLOCKWORK_BINARY", env::current_exe()?.with_file_name(BINARY));
-    tally.run_excusing(pytest.env("PYTHONDONTWRITEBYTECODE", "1"), filter.map(|_| NO_TEST_MATCHED))
+fn run_stages(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
+    let start = Instant::now();
+    let plan = plan(args, &times::recorded());
+    fs::create_dir_all(root().join("target"))?;
+    if args.filter.is_none() && args.stage.is_empty() && !args.failed {
+        fs::write(times::path(), "")?;
+    }
+    plan.iter().try_for_each(|(stage, _)| Row::unfinished(&stage.to_string(), WHOLE).record())?;
+
+    let verdicts = Vec::from_iter(plan.iter().map(|(stage, _)| (*stage, OnceLock::new())));
+    let run_in_turn = |stage: Stage, choice, verdict: &OnceLock<bool>| {
+        let earlier = verdicts.iter().filter(|(other, _)| stage.follows(*other));
+        let is_blocked =
+            earlier.filter(|(other, it)| !it.wait() && stage.needs().contains(other)).count() > 0;
+        let outcome = if is_blocked { Default::default() } else { run_stage(stage, choice) };
+        println!(
+            "After {} s: {stage} has {}",
+            start.elapsed().as_secs(),
+            if is_blocked { "not run" } else { "ended" }
+        );
+        verdict.get_or_init(|| !is_blocked && outcome.0.has_passed());
+        outcome
+    };
+    let outcomes = thread::scope(|scope| {
+        let stages = plan.iter().zip(&verdicts);
+        let threads =
+            stages.map(|((stage, choice), (_, it))| scope.spawn(|| run_in_turn(*stage, choice, it)));
+        Vec::from_iter(Vec::from_iter(threads).into_iter().map(joined))
+    });
+    for (own, last_lines) in outcomes {
+        if !own.has_passed() {
+            println!("\n{}", last_lines.join("\n"));
+        }
+        *tally += own;
+    }
+
+    println!();
+    let rows = times::recorded();
+    let was_run = |row: &&Row| plan.iter().any(|(stage, _)| stage.to_string() == row.stage);
+    rows.iter().filter(was_run).filter(|row| row.name == WHOLE || !row.has_passed).for_each(Row::show);
+    println!("It took {} s. `cargo xtask times` shows the slowest tests.", start.elapsed().as_secs());
+    Ok(())
+}
+
+/// Returns its tally, and the end of its output, which the other stages' would otherwise bury.
+fn run_stage(stage: Stage, choice: &Choice) -> (Tally, Vec<String>) {
+    let mut tally = Tally::default();
+    let filter = if let Choice::Containing(word) = choice { Some(*word) } else { None };
+    let outcome = if stage == Stage::Regressions && !regressions::can_run() {
+        let skipped = Row { has_passed: true, ..Row::unfinished(&stage.to_string(), WHOLE) };
+        regressions::skip(filter, &mut tally).and_then(|()| skipped.record()).map(|()| Vec::new())
+    } else {
+        let (label, excused) = (format!("[{stage}] "), filter.map(|_| NO_TEST_MATCHED));
+        stage.command(choice).and_then(|mut command| tally.run(&mut command, &label, excused))
+    };
+    let last_lines = outcome.inspect_err(|error| tally.add_error(error)).unwrap_or_default();
+    (tally, last_lines)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+    use crate::Task;
+
+    fn planned(line: &str, recorded: &[Row]) -> String {
+        let Task::Test(args) = Task::parse_from(format!("xtask test{line}").split(' ')) else { panic!() };
+        let describe = |(stage, choice): (Stage, _)| match choice {
+            Choice::Named(names) => format!("{stage}{names:?}"),
+            _ => stage.to_string(),
+        };
+        Vec::from_iter(plan(&args, recorded).into_iter().map(describe)).join(" ")
+    }
+
+    #[test]
+    fn a_whole_run_has_every_stage_whatever_has_failed_before() {
+        let (tests, failed) =
+            ("simulator libraries docs program end-to-end regressions", [Row::unfinished("program", "x")]);
+        assert_eq!(planned("", &failed), format!("build tools {tests}"));
+        assert_eq!(planned(" --checks", &failed), format!("build tools dependencies lint rust {tests}"));
+    }
+
+    #[test]
+    fn one_stage_runs_with_what_it_needs() {
+        assert_eq!(planned(" --stage simulator", &[]), "build simulator");
+        assert_eq!(planned(" --checks --stage lint", &[]), "tools lint");
+    }
+
+    #[test]
+    fn a_failed_test_is_repeated_alone_and_a_stage_that_was_cut_short_as_a_whole() {
+        let ended = |stage, name, has_passed| Row { has_passed, wall: 1.0, ..Row::unfinished(stage, name) };
+        let recorded = [
+            ended("simulator", WHOLE, true),
+            ended("program", WHOLE, false),
+            ended("program", "bad", false),
+            ended("program", "good", true),
+            Row::unfinished("regressions", WHOLE),
+            Row::unfinished("regressions", "under_way.py"),
+        ];
+        assert_eq!(planned(" --failed", &recorded), r#"build tools program["bad"] regressions"#);
+    }
+
+    #[test]
+    fn no_stage_waits_for_a_later_one() {
+        for (at, stage) in Stage::value_variants().iter().enumerate() {
+            assert!(!Stage::value_variants()[at..].iter().any(|later| stage.follows(*later)), "{stage}");
+        }
+    }
 }

@@ -1,8 +1,8 @@
-//! The programs that the tests run beside ours.
+//! `cargo xtask tools`: the programs that the tests run beside ours.
 
-use std::ffi::OsString;
-use std::process::Command;
-use std::thread;
+use std::ffi::{OsStr, OsString};
+use std::path::PathBuf;
+use std::{fs, thread};
 
 use crate::python::Python;
 use crate::{debian, joined, previous_release, regressions, root, seaweedfs};
@@ -10,59 +10,45 @@ use crate::{debian, joined, previous_release, regressions, root, seaweedfs};
 /// Names the S3 server for the tests of backups. It comes with the Python packages.
 const RCLONE_VARIABLE: &str = "CLOCKWORK_RCLONE";
 
-pub struct Tools {
-    python: Python,
-    /// What names the other programs to the tests.
-    variables: Vec<(String, OsString)>,
-    /// The programs that the regression scripts call by name.
-    for_scripts: Vec<OsString>,
+/// Sets the variables by which the tests find the programs.
+fn environment_file() -> PathBuf {
+    root().join("target/tools.env")
 }
 
-impl Tools {
-    /// Fetches and builds what this machine lacks, several at a time.
-    pub fn obtain() -> anyhow::Result<Self> {
-        let runs_scripts = regressions::can_run();
-        thread::scope(|scope| {
-            let previous = scope.spawn(|| previous_release::obtain(runs_scripts));
-            let for_scripts = debian::FOR_REGRESSIONS.iter().filter(|_| runs_scripts);
-            let for_scripts =
-                scope.spawn(|| for_scripts.map(|it| Ok(it.obtain()?.1)).collect::<anyhow::Result<Vec<_>>>());
-            let weed = scope.spawn(seaweedfs::obtain);
-            let packaged = [debian::SYSTEMD_ANALYZE, debian::PROMTOOL, debian::CHROMIUM];
-            let packaged = scope.spawn(|| packaged.map(|program| program.obtain()));
-            let python = Python::obtain()?;
-            if runs_scripts {
-                python.install(&root().join(regressions::REQUIREMENTS))?;
-            }
-            python.install_package()?;
+/// Words that run the rest of a command line with those variables.
+pub fn surrounding() -> [OsString; 4] {
+    ["sh".into(), "-c".into(), r#". "$0" && exec "$@""#.into(), environment_file().into()]
+}
 
-            let mut variables = joined(packaged).into_iter().collect::<anyhow::Result<Vec<_>>>()?;
-            variables.push((RCLONE_VARIABLE, python.program("rclone").into()));
-            let (weed, mut for_scripts) = (joined(weed)?, joined(for_scripts)?);
-            for_scripts.extend(weed.iter().map(|(_, program)| program.clone()));
-            variables.extend(weed);
-            let variables = variables.into_iter().map(|(name, value)| (name.to_owned(), value));
-            let releases = joined(previous)?.into_iter().map(|(name, program)| (name, program.into()));
-            Ok(Self { python, variables: variables.chain(releases).collect(), for_scripts })
-        })
-    }
+/// Fetches and builds what this machine lacks, several at a time.
+pub fn obtain() -> anyhow::Result<()> {
+    let runs_scripts = regressions::can_run();
+    thread::scope(|scope| {
+        let previous = scope.spawn(|| previous_release::obtain(runs_scripts));
+        let for_scripts = debian::FOR_REGRESSIONS.iter().filter(|_| runs_scripts);
+        let for_scripts =
+            scope.spawn(|| for_scripts.map(|it| Ok(it.obtain()?.1)).collect::<anyhow::Result<Vec<_>>>());
+        let weed = scope.spawn(seaweedfs::obtain);
+        let packaged = [debian::SYSTEMD_ANALYZE, debian::PROMTOOL, debian::CHROMIUM];
+        let packaged = scope.spawn(|| packaged.map(|program| program.obtain()));
+        let python = Python::obtain()?;
+        if runs_scripts {
+            python.install(&root().join(regressions::REQUIREMENTS))?;
+        }
+        python.install_package()?;
 
-    /// Lets `command` find all of them.
-    pub fn surround(&self, command: Command) -> anyhow::Result<Command> {
-        let mut command = self.python.surround(command)?;
-        command.envs(self.variables.clone());
-        Ok(command)
-    }
+        let mut user = python.command()?;
+        user.env(RCLONE_VARIABLE, python.program("rclone")).env("PYTHONDONTWRITEBYTECODE", "1");
+        user.envs(joined(packaged).into_iter().collect::<anyhow::Result<Vec<_>>>()?);
+        let (weed, mut called_by_name) = (joined(weed)?, joined(for_scripts)?);
+        called_by_name.extend(weed.iter().map(|(_, program)| program.clone()));
+        debian::add_to_path(&mut user, &called_by_name)?;
+        user.envs(weed).envs(joined(previous)?);
+        let lines: String = user.get_envs().filter_map(|(name, value)| Some(export(name, value?))).collect();
+        Ok(fs::write(environment_file(), lines)?)
+    })
+}
 
-    /// The interpreter, with our package installed.
-    pub fn python(&self) -> anyhow::Result<Command> {
-        self.surround(Command::new(self.python.program("python")))
-    }
-
-    /// The same, with the programs of the regression scripts on its path.
-    pub fn python_for_scripts(&self) -> anyhow::Result<Command> {
-        let mut python = self.python()?;
-        debian::add_to_path(&mut python, &self.for_scripts)?;
-        Ok(python)
-    }
+fn export(name: &OsStr, value: &OsStr) -> String {
+    format!("export {}='{}'\n", name.display(), value.to_string_lossy().replace('\'', r"'\''"))
 }
