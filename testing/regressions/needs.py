@@ -16,7 +16,7 @@ class Need(NamedTuple):
 
 
 NEEDS = [
-    Need("FUSE", r'/dev/fuse|Disk\("strict"', "mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 probe . 3<>/dev/fuse"),
+    Need("FUSE", r'/dev/fuse|Disk\("strict"|\bAimedCuts\b', "mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 probe . 3<>/dev/fuse"),
     Need("loop devices", r'mkfs|Disk\("ext4"', "truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image ."),
     Need("nft", r"\bnft\b|\bw\.(cut|isolate|heal)\(", "nft add table ip probe"),
     Need("tc", r"\bqdisc\b", "tc qdisc add dev lo root htb"),

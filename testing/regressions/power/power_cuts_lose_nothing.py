@@ -10,7 +10,7 @@ part of the other sectors and directory operations. A preloaded library aims the
 Two controls come first. One shows that each kind of disk drops what was not synced. The other turns the syncs of the logs off, and
 must then see answers lost. The script exits with 0 if all held, 1 if a promise was broken, and 2 if it could not set the stage.
 
-It needs root, gcc and pyarrow, and takes about two and a half minutes. Its mounts are in a namespace of its own. The seed chooses
+CI runs the scripts `cuts_*.py` instead, which name each cut. This one needs root, gcc and pyarrow, and takes about two and a half minutes. Its mounts are in a namespace of its own. The seed chooses
 the faults, but not the timing. These variables change a run: CUT_SECONDS (of faults in each round), CUT_ROUNDS, CUT_DISKS (of
 `strict,ext4,xfs,btrfs`), CUT_PARTS (of `controls,rounds,tools`), CUT_STAGES, CUT_STYLES, CUT_POINTS (for each tool),
 CUT_PORT and CUT_VERBOSE. CUT_NO_SYNC plants a bug: syncs of the paths that match it, such as `*/parts`, do nothing.
@@ -782,15 +782,22 @@ def cut_tools(rng, kind):
     expect(not bench.flaws, f'{len(bench.flaws)} flaws, in {", ".join(bench.flaws)}')
 
 
-def main():
+def prepare():
     global BINARY, TOP
-    BINARY, seed = os.path.abspath(sys.argv[1]), int(sys.argv[2]) if len(sys.argv) > 2 else random.randrange(10**6)
+    BINARY = os.path.abspath(sys.argv[1])
     if libc.unshare(0x20000) or libc.mount(None, b'/', None, 0x44000, None): lib.give_up('it needs root, for a mount namespace')
     TOP = tempfile.mkdtemp(prefix='cuts-', dir=os.environ.get('REGRESSION_TMP') or '/dev/shm'); signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    if subprocess.run(['gcc', '-O2', '-shared', '-fPIC', '-xc', '-', '-o', TOP + '/aim.so', '-ldl'], input=SHIM, text=True).returncode: lib.give_up('gcc failed')
+
+def clean_up():
+    for disk in list(Disk.all): disk.close()
+    shutil.rmtree(TOP, ignore_errors=True)
+
+def main():
+    seed = int(sys.argv[2]) if len(sys.argv) > 2 else random.randrange(10**6); prepare()
     rng, parts, where = random.Random(seed), setting('PARTS', 'controls,rounds,tools').split(','), 'the start'
     kinds = [kind for kind in setting('DISKS', 'strict,ext4,xfs').split(',') if kind == 'strict' or shutil.which('mkfs.' + kind)]
     try:
-        subprocess.run(['gcc', '-O2', '-shared', '-fPIC', '-xc', '-', '-o', TOP + '/aim.so', '-ldl'], input=SHIM, text=True, check=True)
         if 'controls' in parts:
             for kind in kinds: control_disk(kind)
             if 'strict' in kinds: control_without_syncs(rng, 'strict'); COUNTS.clear()  # A loop device keeps the log's direct writes, synced or not.
@@ -810,9 +817,7 @@ def main():
     except Broken as broken:
         print(json.dumps(COUNTS, sort_keys=True)); print(f'BROKEN with seed {seed}, in {where}:', *str(broken).split()); return 1
     except (subprocess.CalledProcessError, FileNotFoundError) as error: lib.give_up(f'{error} {getattr(error, "stderr", "")}')
-    finally:
-        for disk in list(Disk.all): disk.close()
-        shutil.rmtree(TOP, ignore_errors=True)
+    finally: clean_up()
     print(json.dumps(COUNTS, sort_keys=True))
     print(f"All held with seed {seed}: {COUNTS['power cuts']} power cuts of {COUNTS['disks cut']} disks, {COUNTS['full disks']} full disks, "
           f"{COUNTS['cuts of a backup'] + COUNTS['cuts of a tool']} cuts of tools, and {COUNTS['answers']} answers checked.")
