@@ -9,9 +9,9 @@ import http.client
 import random
 import struct
 import threading
-import time
+from collections import Counter
 
-from _operating import Ledger, until, verdict
+from _operating import Ledger, need, until, verdict
 from lib import Iso, f7, key
 
 START = 10**8
@@ -27,7 +27,7 @@ c.up(edges=2).whole().start("archive")
 for account, card in enumerate(CARDS, 1):
     c.cli("open", "--account", account, "--balance", START, "--currency", 978, check=True)
     c.card(card, "link", "--account", account).check_returncode()
-is_over, failures = threading.Event(), []
+is_over, failures, steps = threading.Event(), [], Counter()
 
 
 def insist(attempt):
@@ -56,21 +56,31 @@ def shop(account, card):
             read, due = insist(lambda edge: c.call("GET", str(account), e=edge).get("balance")), START - 110 * count - taken
             if not first or (first[0], repeat, read) != (due, first, str(due)):
                 return count, f"{step} should leave {due}, but got {first}, its repeat {repeat}, and HTTP {read}"
+            steps[card] += 1
         count += 1
     return count, None
+
+
+def let_each_card_make_a_purchase():
+    """A card that has seen a wrong answer makes no more."""
+    goals = [(card, shopper, steps[card] + len(STEPS)) for card, shopper in zip(CARDS, shoppers, strict=True)]
+    need("the purchases stand still", lambda: all(shopper.done() or steps[card] >= goal for card, shopper, goal in goals), 60)
 
 
 with concurrent.futures.ThreadPoolExecutor(len(CARDS)) as pool:
     shoppers = [pool.submit(shop, *it) for it in enumerate(CARDS, 1)]
     try:
         for victims in ["r0s0"], ["edge0", "archive"], ["r1s1", "edge1"], ["r0s0", "r1s0"], list(c.procs):
-            time.sleep(1)
+            let_each_card_make_a_purchase()
             for name in victims:
                 c.kill(name)
-            time.sleep(1)
+            # The fault lasts until it has been felt, or until the purchases have gone on without the victims.
+            failed, done = len(failures), steps.total()
+            until(lambda failed=failed, done=done: len(failures) > failed + 100 or steps.total() > done + 100, 10)
             for name in victims:
                 c.start(name)
             c.whole()
+        let_each_card_make_a_purchase()
     finally:
         is_over.set()
 counts, faults = zip(*(it.result() for it in shoppers), strict=True)

@@ -12,8 +12,8 @@ Came: the new witness's stretch begins a few slots after the recruit's log ends,
 import re
 import subprocess
 
-from _operating import CONTROL, Ledger, need, opening, until, verdict
-from lib import new_id
+from _operating import CONTROL, Ledger, need, opening, verdict
+from lib import new_id, reach
 
 ACCOUNT = 7_777_777
 c = Ledger(
@@ -24,16 +24,21 @@ c = Ledger(
     feed_bytes="64MiB",
     witness_bytes="256MiB",
     replace_after_millis=2000,
-).up(0)
+)
+points = c.points(*c.spares)
+c.up(0)
 c.ask(*opening(ACCOUNT, 1000))
 load = ["load", "--cluster", c.file, "--accounts", "100", "--opening-balance", "1000000000000", "--limit", "0", "--gateways", "4", "--threads", "1"]
 c.cli(*load, "--rate", 120_000, "--seconds", 10)
 c.procs["load"] = subprocess.Popen([c.bin, *load, "--rate", "1000", "--seconds", "300"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+fetch = points.trap_fetched_feed()
 c.kill("r1s0")
 recruit = need("no recruit caught up", lambda: [it for it in c.spares if 'event="caught_up"\n' in c.log(it)], 60)[0]
+reach(fetch)
 if not CONTROL:
     c.kill(recruit)
-    until(lambda: c.log("r0s0").count('event="recruited"') > 1, 25)
+    need("no other spare was recruited", lambda: c.log("r0s0").count('event="recruited"') > 1, 60)
+fetch.release()
 paid = sum(it[0] == 1 for it in c.settle([(1, new_id(), ACCOUNT, 1) for _ in range(50)]))
 c.kill("r0s0")
 c.kill("load")

@@ -6,18 +6,15 @@ Expected: r1s0 takes over within seconds, as it does if r0s0 is killed.
 Came: it stays at "copying from r0s0, 0 B", and the shard serves nothing. In a longer run r1s0 went back to its files after 75 s, for an unknown reason.
 Cause: `needless_hung_sources` counted only a witness that is a member,
 but the one that continues the replica's log is retired. Release 0.3 stalled for 49 and 78 s.
---control: r0s0 is killed instead. Needs root and `bindfs`, whose pause is the hung disk.
+--control: r0s0 is killed instead.
 """
 
-import atexit
-import ctypes
 import os
 import signal
-import subprocess
 import time
 
 from _operating import CONTROL, Ledger, need, verdict, words
-from lib import give_up, new_id
+from lib import new_id, reach
 
 
 def fill(first, count):
@@ -30,9 +27,6 @@ def fill(first, count):
         )
 
 
-libc = ctypes.CDLL(None)
-if libc.unshare(0x20000) or libc.mount(None, b"/", None, 0x44000, None):
-    give_up("it needs root, for a mount namespace")
 c = Ledger(
     spares=2,
     log_bytes="4MiB",
@@ -41,25 +35,23 @@ c = Ledger(
     copy_bytes_per_s="512KiB",
     replace_after_millis=20_000,
 )
-os.mkdir(real := c.dir + "/real")
-os.mkdir(disk := c.dir + "/r0s0")
-c.procs["bindfs"] = subprocess.Popen(["bindfs", "-f", real, disk])
-need("bindfs did not mount", lambda: os.path.ismount(disk), 5)
-atexit.register(libc.umount2, disk.encode(), 2)
+source, joiner = c.points("r0s0"), c.points("r1s0")
 c.up(0).whole()
 fill(0, 1000)
 c.kill("r1s0")
 fill(1000, 9000)
 witness = c.status()["shards"][0]["witnesses"][0]
 c.sig(witness, signal.SIGSTOP)
-time.sleep(1)
+need("the other spare did not stand in", lambda: c.status()["shards"][0]["witnesses"] not in ([], [witness]))
 fill(10_000, 500)
+copying = joiner.trap("event-copying")
 c.start("r1s0")
-need("no copy began", lambda: "copying the checkpoint" in c.log("r1s0"))
+reach(copying)
 if CONTROL:
     c.kill("r0s0")
 else:
-    c.sig("bindfs", signal.SIGSTOP)
+    reach(source.trap("disk-read", "disk-write", "disk-sync", "disk-create", "disk-rename", "disk-remove"))
+copying.release()
 c.sig(witness, signal.SIGCONT)
 began = time.time()
 time.sleep(1)

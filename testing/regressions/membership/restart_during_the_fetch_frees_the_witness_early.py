@@ -12,9 +12,11 @@ import shutil
 import time
 
 from _operating import CONTROL, Ledger, need, opening, verdict
-from lib import Wire, give_up, new_id
+from lib import Wire, give_up, new_id, reach
 
-c = Ledger(copy_bytes_per_s="1MiB", retry_window_millis=1000, log_bytes="4MiB", id_memory="2MiB", feed_bytes="64MiB").up(0)
+c = Ledger(copy_bytes_per_s="1MiB", retry_window_millis=1000, log_bytes="4MiB", id_memory="2MiB", feed_bytes="64MiB")
+points = c.points("r0s0")
+c.up(0)
 c.ask(*opening(7, 10**9))
 wire, paid, end = Wire(c, "r0s0", "issuer", timeout=10), 0, time.time() + 50
 while paid < 800_000 and time.time() < end:
@@ -34,13 +36,17 @@ if count() != paid:
 for name in c.nodes:
     c.kill(name)
     shutil.rmtree(f"{c.dir}/{name}")
-    c.start(name)
-    time.sleep(6)
     if name == "r0s0" and not CONTROL:
-        if c.ready(name):
-            give_up("the fetch has ended already")
+        # Each file of the feed is held back, but for the first, so the fetch is under way and cannot end.
+        fetch = points.trap_fetched_feed(skip=1)
+        c.start(name)
+        reach(fetch)
         c.kill("spare0")
         c.start("spare0")
+        time.sleep(3)
+        fetch.release()
+    else:
+        c.start(name)
     need(f"{name} did not rejoin", looks_mended, 90)
     c.run("status")
 time.sleep(5)

@@ -14,18 +14,18 @@ import time
 
 from _common import *
 
-c = cluster(spares=3, slot_micros=2000, checkpoint_every="1MiB", copy_bytes_per_s="1MiB", part_bytes="256KiB").up(edges=0)
+c = cluster(spares=3, slot_micros=2000, checkpoint_every="1MiB", copy_bytes_per_s="1MiB", part_bytes="256KiB")
+points = c.points(*c.spares)
+c.up(edges=0)
 whole(c) or give_up("the cluster is not whole")
 decided(c, [opening(a, profile=os.urandom(200)) for a in range(1, 25000)])
-first, end = background(c, "shard", "split", "--shard", 0), time.time() + 40
-while not any('event="copying"' in c.log(n) for n in c.spares):
-    if time.time() > end:
-        give_up("no spare began to copy")
-    time.sleep(0.05)
-time.sleep(0.5)
+copy = points.trap("job-StorePart")
+first = background(c, "shard", "split", "--shard", 0)
+reach(copy)
 if CONTROL:
     first.kill()
 r = run(c, "shard", "split", "--cancel", "--json")
+copy.release()
 if r.returncode:
     first.kill()
     verdict(True, "--cancel did not claim to have cancelled it")

@@ -2,16 +2,16 @@
 
     python3 hung_replica_is_healthy_again_at_each_seal.py BINARY [--control]
 
-Steps: two replicas, a spare and three voters. A preloaded library has ONE read or write of a checkpoint's file hang on r0s0. All its
+Steps: two replicas, a spare and three voters. ONE read or write of a checkpoint's file hangs on r0s0. All its
 other calls, and its log's syncs, go on. An issuer rewrites a profile, only to fill the log of 64 MiB sooner. `clockwork load`
 then sends a steady 40,000 payments a second. Once r0s0's log is full, another gateway sends a payment every 20 ms to r1s0, for 20 s.
 
 Expected (FAULT-3, SPARE-7; docs/internals/protocol.md on `hung_after`): after a second r0s0 counts as hung, the witness stands in, and
 payments go on.
 Came: r0s0 says that its disk is hung, seals, says that it is healthy again, and is a member of the next epoch. That repeats once a
-second, and nothing is decided. Now and then r0s0 is left out as slow before that, so the script tries up to three clusters.
+second, and nothing is decided. No replica is left out as slow here, which would hide that.
 
---control hangs r0s0's log too once it is full, which is the worse fault. It is then left out, and payments go on. Needs gcc.
+--control hangs r0s0's log too once it is full, which is the worse fault. It is then left out, and payments go on.
 """
 
 import os
@@ -21,16 +21,16 @@ import sys
 import time
 
 import lib
-from _common import hanging_disk, metric
+from _common import HangingDisk, metric
 
 SECONDS, ACCOUNT = 20, 10**9
-c = lib.Cluster(sys.argv[1], 7000, spares=1, voters=3, witness_bytes="128MiB")
-hang = hanging_disk(c, "r0s0")
+c = lib.Cluster(sys.argv[1], 7000, spares=1, voters=3, witness_bytes="128MiB", evict_slow_replicas="false")
+disk = HangingDisk(c, "r0s0")
 c.up(edges=0)
 w, profile = lib.Wire(c, "r1s0", "issuer", timeout=3), os.urandom(4096)
 if w.one(16, lib.new_id(), ACCOUNT, 10**9, bytes(8) + profile)[0] != 1:
     lib.give_up("the account was not opened")
-hang(1)
+disk.hang_one_call()
 deadline = time.time() + 60
 
 
@@ -70,8 +70,9 @@ c.procs["load"] = subprocess.Popen(
 )
 while is_filling(0.937):
     time.sleep(0.1)
+disk.need_hung()
 if "--control" in sys.argv:
-    hang(2)
+    disk.hang_the_log()
 
 epochs = lambda: len(re.findall("adopted epoch", c.log("r1s0")))
 start, before, approved, w = time.time(), epochs(), [0] * (SECONDS + 5), None
@@ -89,9 +90,7 @@ said = (
     f'r0s0 was "healthy again" {c.log("r0s0").count("healthy again")} times; status exits {c.cli("status").returncode}'
 )
 print("reasons:", sorted(set(re.findall(r'adopted epoch.*reason="([^"(]*)', c.log("r1s0")))))
-if stopped <= 6 and "--control" not in sys.argv and sys.argv.count("--again") < 2:
-    print("this time", said, flush=True)
-    c.close()
-    os.execv(sys.executable, [sys.executable, *sys.argv, "--again"])
+if stopped <= 6 and "its disk is hung" not in c.log("r0s0"):
+    lib.give_up("r0s0 was left out before its full log waited for the checkpoint")
 print("BUG:" if stopped > 6 else "held:", said)
 sys.exit(stopped > 6)

@@ -3,14 +3,14 @@
     python3 stuck_checkpoint_throttles_the_shard.py BINARY [--control] [--log MIB] [--seconds S]
 
 Steps: two replicas, a spare and three voters, with a log of 256 MiB, take 40,000 payments a second from `clockwork load`. Before
-that, an issuer rewrites profiles, only to fill the log sooner. A preloaded library has ONE read or write of a checkpoint's file
+that, an issuer rewrites profiles, only to fill the log sooner. ONE read or write of a checkpoint's file
 hang on r0s0, as a request that the device never completes does. Its log still syncs at once.
 
 Expected (SPARE-7, FAULT-3): r0s0 makes way for the witness, within seconds of holding up its shard, and payments go on.
 Came: r0s0 stays a member. From 70% of its log on, it has both sequencers halve their frames, down to one request in a slot, and
 most payments are refused. Its disk counts as hung only once the log is full, which the throttle itself puts off.
 
---control hangs the same replica's log too, at the same fullness. It is then left out at once. Needs gcc.
+--control hangs the same replica's log too, at the same fullness. It is then left out at once.
 """
 
 import os
@@ -19,7 +19,7 @@ import sys
 import time
 
 import lib
-from _common import hanging_disk, metric
+from _common import HangingDisk, metric
 from lib import log_to
 
 option = lambda name, usual: int(sys.argv[sys.argv.index(name) + 1]) if name in sys.argv else usual
@@ -35,17 +35,18 @@ c = lib.Cluster(
     feed_bytes=0,
     replace_after_millis=300000,
 )
-hang = hanging_disk(c, "r0s0")
+disk = HangingDisk(c, "r0s0")
 c.up(edges=0)
 fullness = lambda: metric(c, "r0s0", "log_fullness_ratio")
 w, profile = lib.Wire(c, "r1s0", "issuer", timeout=10), os.urandom(4096)
 w.one(16, lib.new_id(), 10**9, 0, bytes(8) + profile)
-hang(1)
+disk.hang_one_call()
 deadline = time.time() + 60
 while fullness() < 0.76 and c.wait(["r0s0"], 5):
     if time.time() > deadline:
         lib.give_up("the log did not fill")
     w.many([(17, lib.new_id(), 10**9, 0, profile) for _ in range(100)])
+disk.need_hung()
 if not c.wait(seconds=10):
     if c.ready("r1s0"):
         print("held: r0s0 was left out before it held anything up")
@@ -83,7 +84,7 @@ c.procs["load"] = subprocess.Popen(
 decided = lambda: metric(c, "r1s0", "idempotency_entries")
 time.sleep(2)
 if control:
-    hang(2)
+    disk.hang_the_log()
 before, starved, least, says = decided(), 0, RATE, None
 for second in range(seconds - 4):
     time.sleep(1)
