@@ -33,10 +33,10 @@ def pay(cluster, count=20):
 
 
 def takings(archive):
-    """The total of the guide's settlement query, or None if that fails."""
+    """The total of the guide's settlement query, as of when the archive was made, or None if that fails."""
     guides = [it / "docs/operating/archive.md" for it in (Path.cwd(), *Path(__file__).resolve().parents)]
     query = re.search(r"```sql\n(.*?)```", next(it for it in guides if it.exists()).read_text(), re.DOTALL)[1]
-    query = query.replace("ledger/archive", str(archive)).replace("2027-01-01", "2000-01-01")
+    query = query.replace("ledger/archive", str(archive)).replace("2027-01-01", "2000-01-01").replace("now()", f"to_timestamp({then})")
     try:
         return sum(row[1] for row in duckdb.connect().sql(query.replace("NULL::INTEGER", "978")).fetchall())
     except duckdb.Error as error:
@@ -54,9 +54,10 @@ def recipe(old):
     subprocess.run([os.environ["CLOCKWORK_0_4"], "archive", "--until-now", "--cluster", old.file], check=True)
     shutil.copytree(old.archive, old.dir + "/before")
     old.run("archive", "expire", "--before", between)
+    return time.time()
 
 
-c, _ = stored("0.3", recipe, archived)
+c, then = stored("0.3", recipe, archived)
 if takings(Path(c.dir, "before")) != 400:
     give_up("the query does not give the first sum")
 total = takings(c.archive)
