@@ -24,6 +24,9 @@ const PACKAGES: [&str; 3] = ["--workspace", "--exclude", "clockwork-python"];
 /// Nextest cannot run doc tests, so they share one timeout, which includes their compilation.
 const DOC_TESTS_TIMEOUT: &str = "20m";
 
+/// Pytest and the runner of the regression scripts end with this code if a filter leaves nothing to run.
+const EXCUSE_NO_MATCH: &str = "--excused=5";
+
 const END_TO_END: &str = "testing/end_to_end";
 
 /// With fewer, the stages run in turn.
@@ -89,14 +92,12 @@ impl Stage {
         self.needs().contains(&other) || (!run_at_once() && (other as u8) < self as u8)
     }
 
-    /// A command that runs the stage and records its time. It may end with `NO_TEST_MATCHED` if a filter has left nothing.
+    /// A command that runs the stage and records its time.
     pub fn command(self, choice: &Choice) -> anyhow::Result<Command> {
         let own = &*OWN_PROGRAM;
         let mut command = Command::new(own);
-        command
-            .args(["timed", &self.to_string(), "--"])
-            .current_dir(root())
-            .env(times::VARIABLE, times::path());
+        command.current_dir(root()).env(times::VARIABLE, times::path()).args(["timed", &self.to_string()]);
+        command.args(matches!(choice, Choice::Containing(_)).then_some(EXCUSE_NO_MATCH)).arg("--");
         if self.needs().contains(&Self::Tools) {
             command.args(tools::surrounding());
         }

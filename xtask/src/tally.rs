@@ -7,9 +7,6 @@ use std::process::{Command, ExitCode, Stdio};
 
 use anyhow::Context;
 
-/// The exit code of pytest, and of the runner of the regression scripts, if a filter leaves nothing to run.
-pub const NO_TEST_MATCHED: i32 = 5;
-
 const LAST_LINES: usize = 150;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,14 +17,8 @@ pub struct Tally {
 }
 
 impl Tally {
-    /// Runs a test runner, passes its output on behind `label`, and adds what it reports. It may end with the exit code `excused`.
-    /// Returns its last lines.
-    pub fn run(
-        &mut self,
-        runner: &mut Command,
-        label: &str,
-        excused: Option<i32>,
-    ) -> anyhow::Result<Vec<String>> {
+    /// Runs a test runner, passes its output on behind `label`, and adds what it reports. Returns its last lines.
+    pub fn run(&mut self, runner: &mut Command, label: &str) -> anyhow::Result<Vec<String>> {
         let (output, input) = io::pipe()?;
         let child = runner.env("NO_COLOR", "1").env("CARGO_TERM_COLOR", "never");
         let child = child.stdout(input.try_clone()?).stderr(input).spawn();
@@ -43,8 +34,7 @@ impl Tally {
             self.add_if_summary(&line);
         }
         let status = child.wait()?;
-        let is_excused = excused.is_some() && status.code() == excused;
-        if !status.success() && !is_excused && self.failed == failed_before {
+        if !status.success() && self.failed == failed_before {
             self.add_error(&anyhow::anyhow!("{label}ended with {status}"));
         }
         Ok(lines.split_off(lines.len().saturating_sub(LAST_LINES)))
@@ -110,7 +100,7 @@ mod tests {
 
     fn tally_of(script: &str) -> String {
         let mut tally = Tally::default();
-        tally.run(Command::new("sh").args(["-c", script]), "", None).unwrap();
+        tally.run(Command::new("sh").args(["-c", script]), "").unwrap();
         tally.to_string()
     }
 

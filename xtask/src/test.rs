@@ -8,7 +8,7 @@ use std::{fs, thread};
 use clap::ValueEnum;
 
 use crate::stage::{self, Choice, Stage};
-use crate::tally::{NO_TEST_MATCHED, Tally};
+use crate::tally::Tally;
 use crate::times::{self, Row, WHOLE};
 use crate::{joined, regressions, root};
 
@@ -47,7 +47,7 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     nextest.current_dir(root()).arg(word).args(["run", "--profile", "fast", "--workspace"]);
     nextest.args(["--exclude", "clockwork", "--exclude", "clockwork-python"]);
     nextest.args(&args.filter).args(args.filter.is_some().then_some("--no-tests=pass"));
-    tally.run(&mut nextest, "", None).map(drop)
+    tally.run(&mut nextest, "").map(drop)
 }
 
 /// The stages to run, with those that they need.
@@ -130,8 +130,7 @@ fn run_stage(stage: Stage, choice: &Choice) -> (Tally, Vec<String>) {
         let skipped = Row { has_passed: true, ..Row::unfinished(&stage.to_string(), WHOLE) };
         regressions::skip(filter, &mut tally).and_then(|()| skipped.record()).map(|()| Vec::new())
     } else {
-        let (label, excused) = (format!("[{stage}] "), filter.map(|_| NO_TEST_MATCHED));
-        stage.command(choice).and_then(|mut command| tally.run(&mut command, &label, excused))
+        stage.command(choice).and_then(|mut command| tally.run(&mut command, &format!("[{stage}] ")))
     };
     let last_lines = outcome.inspect_err(|error| tally.add_error(error)).unwrap_or_default();
     (tally, last_lines)

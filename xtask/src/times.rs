@@ -125,6 +125,9 @@ pub struct Timed {
     /// Nextest is running a test, and names it in the environment.
     #[arg(long)]
     test: bool,
+    /// This exit code counts as success.
+    #[arg(long)]
+    excused: Option<u8>,
     #[arg(required = true, trailing_var_arg = true, allow_hyphen_values = true)]
     command: Vec<OsString>,
 }
@@ -143,6 +146,7 @@ impl Timed {
         let (row, start) = (Row::unfinished(&self.stage, &name), Instant::now());
         row.record()?;
         let code = exit_code_of(&mut command)?;
+        let code = if Some(code) == self.excused { 0 } else { code };
         let usage = getrusage(UsageWho::RUSAGE_CHILDREN)?;
         let cpu = (usage.user_time() + usage.system_time()).num_milliseconds() as f64 / 1000.0;
         Row { has_passed: code == 0, wall: start.elapsed().as_secs_f64(), cpu, ..row }.record()?;
