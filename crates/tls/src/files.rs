@@ -85,7 +85,11 @@ impl PemFile {
     }
 
     pub(crate) fn has_line(&self, line: &str) -> bool {
-        self.text.split(|&byte| byte == b'\n').any(|it| it.trim_ascii() == line.as_bytes())
+        self.lines().any(|it| it == line)
+    }
+
+    pub(crate) fn lines(&self) -> impl Iterator<Item = &str> {
+        self.text.split(|&byte| byte == b'\n').filter_map(|it| str::from_utf8(it.trim_ascii()).ok())
     }
 
     pub(crate) fn unusable(&self, why: impl ToString) -> TrustError {

@@ -16,6 +16,7 @@ use rustls::version::TLS13;
 use rustls::{CertificateError as Flaw, ClientConfig, ServerConfig};
 
 use crate::anchors::Anchor;
+use crate::authority::Succession;
 use crate::clock::{Validity, unix_time};
 use crate::files::PemFile;
 use crate::revocations::Revocations;
@@ -49,6 +50,7 @@ pub(crate) struct Policy {
     pub edition: u64,
     /// It expires with the first certificate of its chain that does, the authority's included.
     pub own: Certificate,
+    pub succession: Succession,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
     pub verifier: Arc<Verifier<dyn ClientCertVerifier>>,
@@ -65,7 +67,8 @@ impl Policy {
         let provider = Arc::new(provider());
         let key = sources.own_key(&provider)?;
         let anchors = Anchor::all_in(&sources.authorities, &revocations)?;
-        let own = Certificate::parse(&key.cert[0]).zip(Validity::of(&key.cert[0]));
+        let succession = Succession::of(&sources.authorities);
+        let own = succession.read(&key.cert[0]).zip(Validity::of(&key.cert[0]));
         let (mut own, validity) = own.ok_or_else(|| {
             sources
                 .holder
@@ -98,7 +101,7 @@ impl Policy {
             .with_client_cert_verifier(verifier.clone())
             .with_cert_resolver(key);
         server.send_tls13_tickets = 0;
-        Ok(Self { sources, edition, own, client: client.into(), server: server.into(), verifier })
+        Ok(Self { sources, edition, own, succession, client: client.into(), server: server.into(), verifier })
     }
 
     /// Whether a handshake with this chain would succeed now.

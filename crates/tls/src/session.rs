@@ -199,9 +199,10 @@ impl Handshake {
             Some(wanted) => identity == wanted,
             None => identity.cluster() == self.credentials.identity().cluster(),
         };
-        let certificate = Certificate::parse(&chain[0]).filter(is_welcome).ok_or(SessionError::Stranger)?;
-        // A peer can draw a handshake out, and rustls goes by the files as they were when it began.
         let policy = self.credentials.policy();
+        let certificate =
+            policy.succession.read(&chain[0]).filter(is_welcome).ok_or(SessionError::Stranger)?;
+        // A peer can draw a handshake out, and rustls goes by the files as they were when it began.
         if policy.edition != self.edition && !policy.accepts(chain) {
             return Err(SessionError::Dismissed);
         }

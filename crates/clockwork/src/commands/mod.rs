@@ -34,3 +34,4 @@ pub mod request;
 pub mod resolve;
 pub mod restore;
 pub mod status;
+mod succession;

@@ -16,6 +16,7 @@ use types::{Configuration, Currency, Epoch, Slot, UnixTime};
 
 use super::backup::{Moment, report};
 use super::request::parse_currency;
+use super::succession::Gone;
 use crate::archive_notice::ArchiveNotice;
 use crate::cluster_file::{ClusterFile, names, select};
 use crate::output::date;
@@ -28,6 +29,7 @@ On one machine:
   clockwork archive --cluster D/cluster.toml --after-restore    if you gave --archive
 On several:
   clockwork init --no-configuration --hosts ...
+  clockwork restore --from PLACE --old-cluster-is-gone OLD/cluster.toml    before you hand out the files
   clockwork restore --from PLACE --name r0s0    on each node's host, before that node starts
   clockwork restore --from PLACE --configuration       once, when all voters run
 With a continuous backup, give each of those the same --at-slot.
@@ -35,7 +37,7 @@ With a continuous backup, give each of those the same --at-slot.
 Whatever the old cluster did after the backup is not in the new one. Stop the old one first.";
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = WAYS, group = clap::ArgGroup::new("task").required(true))]
+#[command(after_help = WAYS, group = clap::ArgGroup::new("task"), group = clap::ArgGroup::new("any").args(["dir", "name", "configuration", "old_cluster_is_gone"]).required(true).multiple(true))]
 pub struct Args {
     /// The backup: a folder, or s3://BUCKET/PREFIX
     #[arg(long, value_name = "PLACE")]
@@ -63,6 +65,10 @@ pub struct Args {
     /// Create the configurations of the new cluster in --cluster, on its voters, which must all run
     #[arg(long, group = "task")]
     configuration: bool,
+    /// Let the gateways and issuers of the cluster with this file keep their certificates. It needs that cluster's certificate folder,
+    /// and is refused while the cluster answers. Without --dir, this is a step of its own for the new cluster in --cluster
+    #[arg(long, value_name = "OLD_FILE", conflicts_with_all = ["name", "configuration"])]
+    old_cluster_is_gone: Option<PathBuf>,
     /// Give this currency to every account that has none, such as 978 for the euro. With --name, give every node the same
     #[arg(long, value_parser = parse_currency, conflicts_with = "configuration")]
     currency: Option<Currency>,
@@ -83,12 +89,16 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let mut backup = args.moment.open(&args.from)?;
     let slot = backup.summary().slot;
     ensure!(
-        args.dir.is_some() || !backup.is_continuous() || args.moment.when() != When::Latest,
+        (args.name.is_empty() && !args.configuration)
+            || !backup.is_continuous()
+            || args.moment.when() != When::Latest,
         "every machine must restore the same moment, and the latest may still move; give each of them --at-slot {slot}"
     );
     backup.trust_replay_through = args.trust_replay_through.map(Slot);
+    let gone =
+        args.old_cluster_is_gone.as_ref().map(|file| Gone::confirm(file, backup.summary())).transpose()?;
     let (rebuilt, conclusion) = if let Some(folder) = &args.dir {
-        let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder))?;
+        let rebuilt = in_new_folder(folder, || args.restore_whole(&backup, folder, gone))?;
         (
             rebuilt,
             format!(
@@ -96,6 +106,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
                 folder.display()
             ),
         )
+    } else if let Some(gone) = gone {
+        (Vec::new(), gone.bequeath(&args.cluster.load()?)?)
     } else if args.configuration {
         create_configuration(&backup, &args.cluster.load()?, &args.notice)?;
         (
@@ -142,7 +154,12 @@ fn in_new_folder<T>(folder: &Path, fill: impl FnOnce() -> anyhow::Result<T>) -> 
 }
 
 impl Args {
-    fn restore_whole(&self, backup: &Backup, folder: &Path) -> anyhow::Result<Vec<Rebuilt>> {
+    fn restore_whole(
+        &self,
+        backup: &Backup,
+        folder: &Path,
+        gone: Option<Gone>,
+    ) -> anyhow::Result<Vec<Rebuilt>> {
         let old = backup.summary().settings;
         let spares = self.spares.unwrap_or(self.replicas.saturating_sub(1).into());
         let grid = config::grid(
@@ -158,6 +175,9 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         self.notice.expect_named(cluster, backup.summary().has_archive)?;
+        if let Some(gone) = gone {
+            tracing::info!("{}", gone.bequeath(cluster)?);
+        }
         let rebuilt = backup.restore(cluster, grid.nodes(), self.currency)?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;

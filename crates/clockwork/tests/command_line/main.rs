@@ -38,6 +38,7 @@ mod spares;
 mod split_orders;
 mod split_readers;
 mod splits;
+mod succession;
 mod support;
 mod upgrades;
 mod voters;

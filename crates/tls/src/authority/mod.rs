@@ -5,6 +5,7 @@
 //! has added to the shared files are left as they are.
 
 mod signer;
+mod succession;
 
 use std::collections::BTreeSet;
 use std::fs::{self, File};
@@ -16,6 +17,7 @@ use rustls::pki_types::{CertificateDer, CertificateRevocationListDer, PrivateKey
 use types::{ClusterId, Grid};
 
 use self::signer::{CERTIFICATE, REVOCATION_LIST, Signer};
+pub(crate) use self::succession::Succession;
 use crate::files::{PemFile, Readers, replace, section};
 use crate::identity::DOMAIN;
 use crate::revocations::{FIRST_LINE, LAST_LINE, NEVER_EMPTY};
@@ -225,9 +227,10 @@ impl Authority {
     fn read_issued(&mut self) -> Result<(), TrustError> {
         let path = self.own_file(ISSUED);
         let file = PemFile::read(&path)?;
+        let succession = Succession::of(&PemFile::read(&self.folder.authorities())?);
         for der in file.all::<CertificateDer>()? {
             let certificate =
-                Certificate::parse(&der).ok_or_else(|| file.unusable("a certificate is damaged"))?;
+                succession.read(&der).ok_or_else(|| file.unusable("a certificate is damaged"))?;
             if certificate.identity.cluster() != self.cluster {
                 return Err(TrustError::OtherCluster(path, certificate.identity.cluster()));
             }
@@ -283,10 +286,22 @@ impl Authority {
 
     fn write_authorities(&self, trusted: &[CertificateDer<'_>]) -> Result<(), TrustError> {
         let path = self.folder.authorities();
-        let note = PemFile::read(&path)?.has_line(NEVER_EMPTY).then(|| format!("{NEVER_EMPTY}\n"));
-        let text =
-            String::from_iter(note.into_iter().chain(trusted.iter().map(|der| section(CERTIFICATE, der))));
-        replace(&path, &text, Readers::Anyone)
+        let before = PemFile::read(&path)?;
+        replace(
+            &path,
+            &Self::text_of_authorities(&before, &Succession::of(&before), trusted),
+            Readers::Anyone,
+        )
+    }
+
+    fn text_of_authorities(
+        before: &PemFile,
+        succession: &Succession,
+        trusted: &[CertificateDer<'_>],
+    ) -> String {
+        let note = before.has_line(NEVER_EMPTY).then(|| format!("{NEVER_EMPTY}\n"));
+        let sections = trusted.iter().map(|der| section(CERTIFICATE, der));
+        note.into_iter().chain(succession.lines()).chain(sections).collect()
     }
 
     /// Serials are random, so every key can sign the same list.
