@@ -196,6 +196,19 @@ impl Folder {
         if_found(self.locate(name).and_then(remove)).map(drop)
     }
 
+    pub fn remove_empty_folder(&self, name: &str) -> io::Result<()> {
+        let remove = |(above, leaf): (File, &str)| {
+            let known_as = identity(&open_in(&above, leaf)?.metadata()?);
+            match unlinkat(&above, leaf, AtFlags::REMOVEDIR) {
+                Err(Errno::NOTEMPTY | Errno::EXIST) => return Ok(()),
+                removed => removed?,
+            }
+            self.synced.lock().unwrap().remove(&known_as);
+            Ok(())
+        };
+        if_found(self.locate(name).and_then(remove)).map(drop)
+    }
+
     fn open(&self, name: &str) -> io::Result<File> {
         self.locate(name).and_then(|(folder, leaf)| open_in(&folder, leaf))
     }

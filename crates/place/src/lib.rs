@@ -263,6 +263,11 @@ impl Place {
         self.either("delete from", 0, |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
     }
 
+    /// Removes what is left of a `prefix` in which nothing more will be written, unless it still has a file. A bucket has nothing left.
+    pub fn remove_empty_folder(&self, prefix: &str) -> Result<()> {
+        self.either("delete from", 0, |folder| folder.remove_empty_folder(prefix), async |_| Ok(()))
+    }
+
     /// For how long some call that began `since` then has hung, or zero. A call that only has a slow link or many bytes does not hang.
     pub fn longest_hang(&self, since: Instant) -> Duration {
         self.calls.longest_hang(since, Instant::now())

@@ -1,6 +1,7 @@
 //! From a backup's files to each shard's ledger, trusting none of them.
 
-use std::sync::OnceLock;
+use std::collections::BTreeMap;
+use std::sync::{Mutex, OnceLock};
 use std::{iter, thread};
 
 use bytes::Bytes;
@@ -30,6 +31,8 @@ pub struct Backup {
     /// If it is one moment of a continuous backup, this finds the files.
     moment: Option<Moment>,
     has_old_cards: OnceLock<bool>,
+    /// Those of the shards that have been replayed, whose logs then need not be read again.
+    lineages: Mutex<BTreeMap<ShardId, Lineage>>,
     pub(crate) memory: Memory,
     /// How many bytes the process may take.
     pub(crate) most_memory: u64,
@@ -74,6 +77,7 @@ impl Backup {
             summary,
             moment,
             has_old_cards: OnceLock::new(),
+            lineages: Mutex::default(),
             memory,
             most_memory: usable - usable / SPARED_PART,
             trust_replay_through: None,
@@ -109,6 +113,9 @@ impl Backup {
     /// By shard, which history it has, unless its format does not say. This reads only the logs.
     pub fn lineages(&self) -> Result<Option<Vec<Lineage>>, BackupError> {
         let of_shard = |shard: ShardId| {
+            if let Some(&known) = self.lineages.lock().unwrap().get(&shard) {
+                return Ok(Some(known));
+            }
             let files = ShardReader { backup: self, shard };
             match &self.contents {
                 Contents::Current(manifest) => {
@@ -345,6 +352,7 @@ impl ShardReader<'_> {
         } else if witnessed != witness.map(|witness| witness.digest) {
             Err(self.damaged("the log does not lead to the state that the cluster had"))
         } else {
+            self.backup.lineages.lock().unwrap().insert(self.shard, ledger.lineage());
             Ok(ledger)
         }
     }

@@ -1,16 +1,16 @@
 //! A continuous backup through faults, and the moments that it restores.
 
-use std::fs;
 use std::io::{self, Write};
 use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
+use std::{env, fs};
 
 use admin::backup::Progress;
 use archive::{Place, format_time};
 use check::{Class, Record};
 use harness::Layout;
-use harness::rig::Harness;
+use harness::rig::{Harness, Release};
 use rustix::process::Signal;
 use serde_json::Value;
 use types::{Grid, Slot, UnixTime};
@@ -21,7 +21,7 @@ use crate::backup_to_s3::Server;
 use crate::feed::read;
 use crate::split_readers::{archive_at, archived, layout, positions_through, split, started, under_load};
 use crate::support::{
-    Background, CommandLine, PAIR, clockwork, clockwork_with, command, eventually, status_when,
+    BINARY, Background, CommandLine, PAIR, clockwork, clockwork_with, command, eventually, status_when,
 };
 
 const FOLLOW: &str = "backup --to saved --follow";
@@ -50,7 +50,7 @@ fn pay(harness: &Harness, amount: u64) -> u64 {
 
 fn balance_at(harness: &Harness, source: &str) -> Value {
     let name = format!("new-{:x}", rand::random::<u32>());
-    harness.run(&format!("restore --from {source} --dir {name} --replicas 2 {SIZES}")).exits(0);
+    harness.run(&format!("restore --from {source} --dir {name} --without-archive {SIZES}")).exits(0);
     Harness::restored(&harness.path().join(name)).balance()
 }
 
@@ -282,7 +282,12 @@ fn old_moments_expire_and_a_damaged_base_is_passed_over() {
     fs::remove_file(newest).unwrap();
 
     let (mut follower, old_files) = (follow("2s"), files_under(saved, "log"));
-    while old_files.iter().chain(&bases).any(|file| file.exists()) {
+    while old_files
+        .iter()
+        .map(|file| file.parent().unwrap())
+        .chain(bases.iter().map(PathBuf::as_path))
+        .any(Path::exists)
+    {
         load();
     }
     assert!(follower.end_with(Signal::TERM).success());
@@ -344,4 +349,52 @@ fn the_logs_name_whoever_takes_a_backup_reads_the_feed_or_changes_a_record() {
     eventually("a line", || {
         (count(&voters, "the operator `operator` asks to change the record") > 0).then_some(())
     });
+}
+
+#[test]
+fn a_follower_goes_on_through_an_upgrade_from_the_last_release() {
+    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
+    let layout = Layout::small(PAIR).with_voters(3);
+    let mut harness =
+        Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
+    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
+    harness.decide("open --account 1 --balance 1000").exits(0);
+    let (_follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    let before = pay(&harness, 1);
+    let between = format_time(UnixTime(0) + UNIX_EPOCH.elapsed().unwrap());
+    for name in
+        Vec::from_iter(harness.local().processes().into_iter().map(|it| harness.local().name(it).to_owned()))
+    {
+        harness.switch(&name, Release::New).unwrap();
+    }
+    harness.run("upgrade --finalize").exits(0);
+    pay(&harness, 20);
+    catch_up(&harness, saved);
+    assert_eq!(kept(&harness).len(), 1, "it has no gap");
+    for (moment, balance) in
+        [(format!("--at-slot {before}"), 999), (format!("--at {between}"), 999), ("".into(), 979)]
+    {
+        assert_eq!(balance_at(&harness, &format!("saved {moment}")), balance);
+    }
+}
+
+#[test]
+fn a_frozen_replica_is_left_and_a_follower_outwaits_the_whole_cluster() {
+    let mut harness = Harness::serving();
+    let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
+    catch_up(&harness, saved);
+    for name in ["r0s0", "r1s0"] {
+        harness.freeze(name);
+        pay(&harness, 1);
+        catch_up(&harness, saved);
+        harness.thaw(name);
+        harness.wait_until_all_serve().unwrap();
+    }
+    harness.kill_everything();
+    follower.wait_for("shard 0 does not answer");
+    harness.start_all().unwrap();
+    pay(&harness, 20);
+    catch_up(&harness, saved);
+    assert_eq!((balance_at(&harness, "saved"), kept(&harness).len()), (978.into(), 1));
 }

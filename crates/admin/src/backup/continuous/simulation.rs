@@ -18,8 +18,9 @@ use super::names::{Base, Id, Name};
 use super::reader::Reader;
 use super::survey::{Leg, Survey};
 use super::tail::{File, Tail};
-use crate::backup::Place;
+use super::times::slot_at;
 use crate::backup::files::{decode_segment, has_record_to_come};
+use crate::backup::{BackupError, Place};
 
 const FIRST_SHARDS: u16 = 2;
 const KEEP: Duration = Duration::from_millis(300);
@@ -389,4 +390,37 @@ fn a_leap_of_one_clock_expires_nothing() {
     let first = survey.stretches.iter().map(|it| it.span.after.next()).min();
     assert_eq!(survey.horizon(week, time_of(world.now) + 2 * week), first);
     assert_eq!(survey.horizon(Duration::ZERO, UnixTime(0)), first);
+}
+
+/// One shard, whose entries are ten slots apart and have these `times` in milliseconds.
+fn slot_of_time(times: impl IntoIterator<Item = u64>, millis: u64) -> Result<u64, BackupError> {
+    let folder = tempfile::tempdir().unwrap();
+    let place = Place::at(folder.path().to_str().unwrap()).unwrap();
+    let (mut tail, mut ids) = (
+        Tail::at(VOLUME_AGE, Point::default()),
+        (1..).map(|number| Id { run: 1, number, shard: ShardId(0) }),
+    );
+    for (time, index) in times.into_iter().zip(1..) {
+        let entry =
+            Entry::new(tail.end().digest, Epoch(1), Slot(10 * index), time_of(Slot(time)), Bytes::new());
+        let mut files = tail.take(entry, &mut || ids.next().unwrap());
+        files.extend((index % 4 == 0).then(|| tail.flush(&mut || ids.next().unwrap())).into_iter().flatten());
+        files.iter().for_each(|(name, bytes)| place.write(&name.to_string(), bytes).unwrap());
+    }
+    slot_at(&mut Reader::open(place, 1)?, time_of(Slot(millis))).map(|slot| slot.0)
+}
+
+#[test]
+fn a_time_means_the_last_slot_before_the_clocks_passed_it_unless_they_did_so_twice() {
+    let stepped_back = || (1..=40).chain(21..=60).map(|step| 1_000 + 10 * step);
+    assert_eq!(
+        [1_045, 1_050, 1_195, 1_505].map(|time| slot_of_time(stepped_back(), time).unwrap()),
+        [40, 50, 190, 700]
+    );
+    let twice = slot_of_time(stepped_back(), 1_255);
+    assert!(matches!(twice, Err(BackupError::AmbiguousTime(_, Slot(259), Slot(410)))), "{twice:?}");
+    for outside in [1_005, 1_600] {
+        assert!(matches!(slot_of_time(stepped_back(), outside), Err(BackupError::Unrestorable { .. })));
+    }
+    assert_eq!(slot_of_time([10, 22, 19, 40], 20).unwrap(), 10, "jitter is no step");
 }

@@ -135,6 +135,10 @@ fn own_files(run: &Run, catalog: &Catalog, base: Base) -> Result<BTreeSet<String
     })
 }
 
-fn remove_all(run: &Run, names: impl IntoParallelIterator<Item = String>) -> Result<(), BackupError> {
-    Ok(names.into_par_iter().try_for_each(|name| run.place.remove(&name))?)
+/// Their folders go too, once they are empty. Nothing more is written to any of those.
+fn remove_all(run: &Run, names: impl IntoIterator<Item = String>) -> Result<(), BackupError> {
+    let names = Vec::from_iter(names);
+    names.par_iter().try_for_each(|name| run.place.remove(name))?;
+    let folders = BTreeSet::from_iter(names.iter().filter_map(|name| Some(name.rsplit_once('/')?.0)));
+    Ok(folders.into_iter().try_for_each(|folder| run.place.remove_empty_folder(folder))?)
 }
