@@ -18,6 +18,7 @@ mod link;
 pub mod metrics;
 pub mod names;
 mod quota;
+mod readers;
 mod server;
 mod timed_stream;
 pub mod udp;

@@ -7,7 +7,7 @@ use std::cell::LazyCell;
 use std::io;
 use std::net::{IpAddr, TcpListener, TcpStream};
 use std::os::fd::{AsFd, BorrowedFd};
-use std::sync::{Arc, mpsc};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant};
 
@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 use tls::{Credentials, Role, Session};
 
 use crate::guests::Guests;
+use crate::readers::Readers;
 use crate::waiting_room::{Caller, WaitingRoom};
 use crate::{
     Connection, HandshakeQueue, HandshakeQueueLimits, NetError, Service, Terms, TimedStream,
@@ -141,6 +142,7 @@ impl ServicePool {
         max_connections: usize,
         handler: impl Fn(&mut Session, Request) -> Option<Reply> + Send + Sync + 'static,
     ) -> Arc<Self> {
+        let readers = Mutex::new(Readers::default());
         let answer =
             Box::new(move |connection: &mut Connection, host, guests: &Guests, arrival, has_called: bool| {
                 let role = connection.session().peer().identity().role();
@@ -149,14 +151,14 @@ impl ServicePool {
                 if is_reader && !guests.begin_read(arrival) {
                     return Ok(false);
                 }
-                // A reader may get every account, so the log names it once for each stream.
-                if is_reader && !has_called {
+                // A reader may get every account, so the log names it.
+                let holder = connection.session().peer().identity();
+                if is_reader
+                    && !has_called
+                    && readers.lock().unwrap().is_worth_a_line(holder.name(), host, Instant::now())
+                {
                     let what = if role == Role::Backup { "backs the ledger up" } else { "reads the feed" };
-                    tracing::info!(
-                        event = "read",
-                        "{} at {host} {what}",
-                        connection.session().peer().identity()
-                    );
+                    tracing::info!(event = "read", "{holder} at {host} {what}");
                 }
                 let Some(reply) = handler(connection.session(), request) else { return Ok(false) };
                 connection.send(&reply)?;
