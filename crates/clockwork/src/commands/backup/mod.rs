@@ -29,7 +29,7 @@ the environment, and for a server other than Amazon's AWS_ENDPOINT. A backup hol
 #[command(
     after_help = WAYS,
     group = clap::ArgGroup::new("task").required(true).multiple(true),
-    group = clap::ArgGroup::new("reading").conflicts_with_all(["follow", "rate", "wait_seconds"]),
+    group = clap::ArgGroup::new("reading").conflicts_with_all(["follow", "keep", "metrics", "rate", "wait_seconds"]),
     mut_group("Moment", |moment| moment.requires("reading"))
 )]
 pub struct Args {
