@@ -363,9 +363,7 @@ fn a_follower_goes_on_through_an_upgrade_from_the_last_release() {
     catch_up(&harness, saved);
     let before = pay(&harness, 1);
     let between = format_time(UnixTime(0) + UNIX_EPOCH.elapsed().unwrap());
-    for name in
-        Vec::from_iter(harness.local().processes().into_iter().map(|it| harness.local().name(it).to_owned()))
-    {
+    for name in Vec::from_iter(harness.local().processes().map(|it| harness.local().name(it).to_owned())) {
         harness.switch(&name, Release::New).unwrap();
     }
     harness.run("upgrade --finalize").exits(0);

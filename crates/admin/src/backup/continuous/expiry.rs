@@ -20,14 +20,16 @@ pub struct Expired {
 }
 
 impl Survey {
-    /// The oldest moment to keep: the one that lies `keep` before the latest. Both the cluster's clocks and the follower's, which says
-    /// `now`, must agree that it is so old. So one clock that leaps removes nothing, and nor does a follower that is stuck.
-    pub fn horizon(&self, keep: Duration, now: UnixTime) -> Option<Slot> {
-        let latest = self.latest_by(Slot::NEVER)?;
-        let since =
-            UnixTime(self.time_at_end(latest)?.min(now).0.saturating_sub(keep.as_nanos().try_into().ok()?));
+    /// The oldest moment to keep: the one that lies `keep` before the latest, so a follower that is stuck removes nothing.
+    ///
+    /// What is removed is gone for good, and wall clocks may leap together. So three measures must agree that a moment is so old: the cluster's
+    /// wall clocks, the number of slots of this `length` since then, and the follower's clock, which says `now`.
+    pub fn horizon(&self, keep: Duration, length: Duration, now: UnixTime) -> Option<Slot> {
+        let (latest, nanos) = (self.latest_by(Slot::NEVER)?, u64::try_from(keep.as_nanos()).ok()?);
+        let since = UnixTime(self.time_at_end(latest)?.min(now).0.saturating_sub(nanos));
+        let by_slots = Slot(latest.0.saturating_sub(nanos.div_ceil(length.as_nanos() as u64)));
         let young = self.stretches.iter().filter(|stretch| stretch.span.latest >= since);
-        Some(young.map(|stretch| stretch.span.after.next()).fold(latest, Slot::min))
+        Some(young.map(|stretch| stretch.span.after.next()).fold(by_slots, Slot::min))
     }
 
     /// What can go, if every moment from `horizon` on is to stay.

@@ -14,9 +14,10 @@ use types::{
 };
 
 use super::catalog::Catalog;
+use super::expiry::Expired;
 use super::names::{Base, Id, Name};
 use super::reader::Reader;
-use super::survey::{Leg, Survey};
+use super::survey::{Leg, Stretch, Survey};
 use super::tail::{File, Tail};
 use super::times::slot_at;
 use crate::backup::files::{decode_segment, has_record_to_come};
@@ -24,6 +25,7 @@ use crate::backup::{BackupError, Place};
 
 const FIRST_SHARDS: u16 = 2;
 const KEEP: Duration = Duration::from_millis(300);
+const SLOT: Duration = Duration::from_millis(1);
 const VOLUME_AGE: Duration = Duration::from_millis(40);
 /// A log reaches back so many entries.
 const RING: usize = 25;
@@ -238,7 +240,7 @@ impl World {
             }
         }
         let survey = Survey::of(&catalog, FIRST_SHARDS);
-        let Some(horizon) = survey.horizon(KEEP, time_of(self.now)) else { return };
+        let Some(horizon) = survey.horizon(KEEP, SLOT, time_of(self.now)) else { return };
         assert!(self.promised.range(..horizon).all(|(&slot, _)| time_of(slot) + KEEP <= time_of(self.now)));
         self.promised.retain(|&slot, _| slot >= horizon);
         let expired = survey.expired(&catalog, horizon);
@@ -383,13 +385,20 @@ fn a_split_leaves_no_gap_although_the_child_has_no_base() {
 }
 
 #[test]
-fn a_leap_of_one_clock_expires_nothing() {
+fn a_leap_of_every_wall_clock_expires_nothing() {
     let mut world = World::new(0);
-    world.calm_down();
-    let (survey, week) = (world.reader().survey(), Duration::from_secs(7 * 86_400));
-    let first = survey.stretches.iter().map(|it| it.span.after.next()).min();
-    assert_eq!(survey.horizon(week, time_of(world.now) + 2 * week), first);
-    assert_eq!(survey.horizon(Duration::ZERO, UnixTime(0)), first);
+    (0..4).for_each(|_| world.calm_down());
+    let (catalog, week) = (world.catalog(true), Duration::from_secs(7 * 86_400));
+    let mut survey = Survey::of(&catalog, FIRST_SHARDS);
+    for Stretch { span, .. } in survey.stretches.iter_mut().filter(|it| it.span.after.0 > world.now.0 / 2) {
+        (span.whole_at, span.latest) = (span.whole_at + 2 * week, span.latest + 2 * week);
+    }
+    let expired = |length| {
+        let horizon = survey.horizon(week, length, time_of(world.now) + 2 * week).unwrap();
+        survey.expired(&catalog, horizon)
+    };
+    assert_eq!(expired(SLOT), Expired::default());
+    assert_ne!(expired(week), Expired::default(), "it would, if the slots said the same");
 }
 
 /// One shard, whose entries are ten slots apart and have these `times` in milliseconds.

@@ -23,7 +23,8 @@ const PACK_BYTES: u64 = 1 << 20;
 
 pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
     let (mut trouble, mut next_look) = (Trouble::default(), Instant::now());
-    let mut unread_archive = Trouble::default();
+    let wall_clock = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default();
+    let (mut unread_archive, began, began_at) = (Trouble::default(), Instant::now(), wall_clock());
     while !run.is_over() {
         if next_look <= Instant::now() {
             next_look = Instant::now() + BETWEEN_LOOKS_AT_THE_ARCHIVE;
@@ -33,7 +34,8 @@ pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
             });
             *run.archived.lock().unwrap() = end.ok().flatten();
         }
-        match round(run) {
+        // A leap of its own clock counts only from the next start.
+        match round(run, wall_clock().min(began_at + began.elapsed())) {
             Err(error @ BackupError::Place(_)) => trouble.warn(&error),
             done => done?,
         }
@@ -47,7 +49,7 @@ fn end_of_archive(run: &Run) -> Result<Option<Slot>, archive::ArchiveError> {
     archive::end_of(&Place::at(name)?, run.cluster.id)
 }
 
-fn round(run: &Run) -> Result<(), BackupError> {
+fn round(run: &Run, now: UnixTime) -> Result<(), BackupError> {
     run.expect_no_successor()?;
     // All is decided on one view of the catalog. So a base is never expired while its attempt is still to be swept.
     let mut reader = run.reader();
@@ -61,8 +63,10 @@ fn round(run: &Run) -> Result<(), BackupError> {
         }
         run.remove(Name::Attempt(id))?;
     }
-    let (survey, now) = (reader.survey(), UnixTime(0) + UNIX_EPOCH.elapsed().unwrap_or_default());
-    let Some(horizon) = survey.horizon(run.retention.0, now) else { return Ok(()) };
+    let survey = reader.survey();
+    let Some(horizon) = survey.horizon(run.retention.0, run.cluster.settings.slot(), now) else {
+        return Ok(());
+    };
     // A restore fills the archive from the log, so that must reach back to where the archive ends.
     let archived = run.archived.lock().unwrap().unwrap_or(Slot::NEVER);
     let expired = survey.expired(&reader.catalog, horizon.min(archived.next()));
