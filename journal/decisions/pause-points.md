@@ -38,6 +38,7 @@ Fifteen scripts came into CI, after each had held at least four times at load av
 
 Two scripts turned out to have lost their stage long ago, as a point that is never reached now shows. `move` hands over to a spare before it returns, so `move_and_one_failure_lose_payments.py` destroys its machine after the copy, and not during it.
 A replacement no longer serves before it has the older feed, so holding that fetch in `returning_replica_erases_the_last_older_feed.py` only kept the witness in place. Both still check their promise, and run without a point.
+`failure_during_a_moves_copy_loses_no_payment.py` sets the first one's stage again.
 
 ## Power cuts
 
