@@ -60,7 +60,7 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
-    /// Builds the releases that testing/previous-releases names, and prints the path of the newest.
+    /// Builds the release that testing/previous-releases names, and prints the path of its program.
     PreviousRelease,
     /// Writes the samples of this release's version in testing/formats. Never run it for a version that has been released.
     Samples,

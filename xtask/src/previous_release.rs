@@ -1,4 +1,4 @@
-//! `cargo xtask previous-release`: the programs that this one must be able to serve beside.
+//! `cargo xtask previous-release`: the program that this one must be able to serve beside.
 
 use std::fs;
 use std::path::PathBuf;
@@ -8,29 +8,22 @@ use anyhow::Context;
 
 use crate::{cargo, finish, root};
 
-/// Each line has the variable that names a release's program to the tests, and its commit. The newest comes last.
+/// It has the variable that names that program to the tests, and its commit.
 const FILE: &str = "testing/previous-releases";
 
-/// The same for the release from which a cluster is migrated. Only regression scripts run it.
-const MIGRATED: &str = "CLOCKWORK_C86CC828 c86cc8286b0d7708344d4372b109237a53d2661c";
-
 pub fn run() -> anyhow::Result<()> {
-    let (_, program) = obtain(false)?.pop().with_context(|| format!("{FILE} names no release"))?;
-    println!("{}", program.display());
+    println!("{}", obtain()?.1.display());
     Ok(())
 }
 
-/// Each release's variable and program.
-pub fn obtain(with_migrated: bool) -> anyhow::Result<Vec<(String, PathBuf)>> {
+/// The variable and the program.
+pub fn obtain() -> anyhow::Result<(String, PathBuf)> {
     let text = fs::read_to_string(root().join(FILE)).with_context(|| format!("cannot read {FILE}"))?;
-    let release = |line: &str| {
-        let (variable, commit) = line.split_once(' ').with_context(|| format!("{FILE} lacks a commit"))?;
-        Ok((variable.to_owned(), build(commit)?))
-    };
-    with_migrated.then_some(MIGRATED).into_iter().chain(text.lines()).map(release).collect()
+    let (variable, commit) = text.trim().split_once(' ').with_context(|| format!("{FILE} lacks a commit"))?;
+    Ok((variable.to_owned(), build(commit)?))
 }
 
-/// Builds the program of `commit` under `target`, unless that has been done. The releases share their compiled libraries.
+/// Builds the program of `commit` under `target`, unless that has been done.
 fn build(commit: &str) -> anyhow::Result<PathBuf> {
     let home = root().join("target/previous-release");
     let (program, source) = (home.join(format!("clockwork-{commit}")), home.join("source"));

@@ -24,7 +24,7 @@ pub fn surrounding() -> [OsString; 4] {
 pub fn obtain() -> anyhow::Result<()> {
     let runs_scripts = regressions::can_run();
     thread::scope(|scope| {
-        let previous = scope.spawn(|| previous_release::obtain(runs_scripts));
+        let previous = scope.spawn(previous_release::obtain);
         let for_scripts = debian::FOR_REGRESSIONS.iter().filter(|_| runs_scripts);
         let for_scripts =
             scope.spawn(|| for_scripts.map(|it| Ok(it.obtain()?.1)).collect::<anyhow::Result<Vec<_>>>());
@@ -43,7 +43,7 @@ pub fn obtain() -> anyhow::Result<()> {
         let (weed, mut called_by_name) = (joined(weed)?, joined(for_scripts)?);
         called_by_name.extend(weed.iter().map(|(_, program)| program.clone()));
         debian::add_to_path(&mut user, &called_by_name)?;
-        user.envs(weed).envs(joined(previous)?);
+        user.envs(weed).envs([joined(previous)?]);
         let lines: String = user.get_envs().filter_map(|(name, value)| Some(export(name, value?))).collect();
         Ok(fs::write(environment_file(), lines)?)
     })
