@@ -52,7 +52,7 @@ pub use members::Aftermath;
 pub use packer::{MAX_CONNECTIONS_PER_THREAD, MAX_IO_THREADS, io_thread_of};
 pub use parcel::{Bundle, Parcel, Verdict};
 pub use path::Path;
-pub use process::Process;
+pub use process::{Driver, Input, Process};
 pub use send_window::SendWindows;
 pub use sessions::Sessions;
 pub use shared::{RouterStats, Shared};

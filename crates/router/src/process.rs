@@ -2,20 +2,25 @@
 //!
 //! The real process and the simulator drive this same value, so that they cannot differ in how the two halves are joined.
 
+mod input;
+mod iteration;
+mod orders;
+
 use protocol::transport::datagram::Header;
-use protocol::{Action, CallId, Config, Node, Now, PeerRequest};
-use types::planted::Bug;
+use protocol::{Action, Config, Node, Now};
 use types::{
     AccountId, BucketId, Buckets, Grid, Kind, Malformed, MemberId, Moment, NodeId, Request, RequestId,
     ShardId, ShardMap, Ticket, Version,
 };
 
+pub use self::input::Input;
+pub use self::iteration::Driver;
 use crate::members::{Aftermath, Members};
 use crate::{Controller, Forwarder, ForwarderConfig, Parcel, Verdict};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
 ///
-/// The driver hands over what has happened, calls [`advance`](Self::advance), and then drains the `poll_*` methods.
+/// A [`Driver`] hands over what has happened, calls [`advance`](Self::advance), and then drains the `poll_*` methods.
 pub struct Process {
     forwarder: Forwarder,
     /// A router on its own has none.
@@ -44,7 +49,7 @@ impl Process {
         self.members.as_ref()?.replica.as_deref()
     }
 
-    /// The same, for what only a replica does.
+    /// The same, to change. No driver needs it, but the fuzzer goes past [`Input`].
     pub fn replica_mut(&mut self) -> Option<&mut Node> {
         self.members.as_mut()?.replica.as_deref_mut()
     }
@@ -73,14 +78,6 @@ impl Process {
     /// Whether it could become a replica.
     pub fn has_room(&self) -> bool {
         self.members.as_ref().is_some_and(Members::has_room)
-    }
-
-    /// Takes another process's call, whose number must be below 2^63. It gets exactly one [`Action::Reply`].
-    pub fn handle_call(&mut self, now: Now, from: NodeId, call: CallId, request: PeerRequest) {
-        self.members
-            .as_mut()
-            .expect("only a process with a disk takes calls")
-            .handle_call(now, from, call, request);
     }
 
     /// The next thing for the driver to do, and for whom.
@@ -118,23 +115,6 @@ impl Process {
         self.forwarder.shard_map()
     }
 
-    /// Takes up the cluster file's `min_copies`.
-    pub fn set_min_copies(&mut self, copies: u8) {
-        self.members.iter_mut().for_each(|members| members.set_min_copies(copies));
-    }
-
-    /// Takes up another number of replica sets, of routers or of spares.
-    pub fn set_grid(&mut self, grid: Grid) {
-        self.config.grid = grid;
-        self.forwarder.set_grid(grid);
-        self.members.iter_mut().for_each(|members| members.set_grid(grid));
-        // A member whose replica set has been removed drains, and only the end of its process completes that.
-        let is_removed = self.members().any(Node::is_draining) && !Bug::RemovedMemberDrainsAlone.is_planted();
-        if let Some(now) = self.members.as_ref().map(|members| members.now).filter(|_| is_removed) {
-            self.drain(now);
-        }
-    }
-
     /// The latest grid.
     pub fn grid(&self) -> Grid {
         self.config.grid
@@ -143,14 +123,6 @@ impl Process {
     /// Whether the latest grid has this process.
     pub fn is_in_grid(&self) -> bool {
         self.config.grid.processes().contains(self.config.me)
-    }
-
-    /// Changes the size of the largest datagram for another process, whose network path has been found or has changed.
-    pub fn set_datagram_bytes(&mut self, peer: NodeId, bytes: usize) {
-        if !peer.is_router() {
-            self.forwarder.set_datagram_bytes(peer, bytes);
-        }
-        self.members.iter_mut().for_each(|members| members.set_datagram_bytes(peer, bytes));
     }
 
     /// Takes gateways' requests. Each of their tickets comes back exactly once, from [`poll_verdicts`](Self::poll_verdicts).

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::Receiver;
 use net::Wakeup;
 use protocol::{Action, Node, Now};
-use router::{Aftermath, Process};
+use router::{Aftermath, Driver as _, Process};
 use storage::{Done, StoreError};
 use types::fault_injection::{Faults, NetworkLayer};
 use types::{
@@ -70,8 +70,8 @@ pub(crate) struct Driver {
     ledger_thread: Option<LedgerThread>,
     /// Calls of this iteration that never left. The protocol learns of them in the next.
     failed_calls: Vec<Input>,
-    /// Lent to the protocol, for each datagram in turn.
-    datagram: Vec<u8>,
+    /// The clocks at which this iteration took its last input.
+    now: Now,
     next_look_at_disks: Moment,
     afterward: AfterDrain,
     timings: Timings,
@@ -85,9 +85,10 @@ impl Driver {
         outside: DriverIo,
     ) -> Self {
         let mut clock = Clock::new(fault_seed);
+        let now = clock.now();
         Self {
             slot,
-            process: start(clock.now()),
+            process: start(now),
             outside,
             clock,
             network: NetworkLayer::new(!fault_seed),
@@ -96,7 +97,7 @@ impl Driver {
             barriers: Barriers::default(),
             ledger_thread: None,
             failed_calls: Vec::new(),
-            datagram: Vec::new(),
+            now,
             next_look_at_disks: Moment(0),
             afterward: AfterDrain::Exit,
             timings: Timings::default(),
@@ -126,54 +127,24 @@ impl Driver {
         routers: NodeSet,
         is_terminated: impl Fn() -> bool,
     ) -> Result<AfterDrain, NodeError> {
-        self.iteration()?;
+        let mut datagram = Vec::new();
+        self.iteration(&mut datagram)?;
         routers.iter().for_each(|router| self.outside.keys.request(router, Need::Restart));
         while !self.process.has_drained() {
             if is_terminated() {
-                self.drain(AfterDrain::Exit);
+                self.afterward = AfterDrain::Exit;
+                self.process.drain(self.clock.now());
             }
             let started = self.clock.monotonic();
-            let deadline = self.iteration()?;
+            let deadline = self.iteration(&mut datagram)?;
             self.sleep(started, deadline);
         }
         Ok(self.afterward)
     }
 
     /// Returns when the next iteration is due.
-    fn iteration(&mut self) -> Result<Moment, NodeError> {
-        self.outside.wakeup.forget_rings();
-        while let Some(failure) = self.failed_calls.pop() {
-            self.handle(failure)?;
-        }
-        for _ in 0..inbox::CAPACITY {
-            let Ok(input) = self.outside.inputs.try_recv() else { break };
-            self.handle(input)?;
-        }
-        self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
-        let now = self.hear_peers();
-        self.take_back_ledger(now);
-        self.watch_disks(now.monotonic);
-        let work_until = Instant::now() + self.time_for_work(now.monotonic);
-        let deadline = self.process.advance(now, || Instant::now() < work_until);
-        while let Some((member, action)) = self.process.poll_action() {
-            self.perform(member, action)?;
-        }
-        self.send_datagrams();
-        self.process.poll_verdicts(|verdict, results| match verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
-            true => self.outside.router.answer(verdict, results),
-            false => {
-                verdict.answers(results).for_each(|answer| self.barriers.answer(verdict.ticket, &answer))
-            }
-        });
-        let (intake, later) = (self.process.next_intake(), self.clock.monotonic());
-        if intake > later {
-            self.outside.router.expect_requests_in(intake - later);
-        }
-        if self.process.replica().is_some_and(Node::is_losing_member) {
-            self.outside.router.expect_surge();
-        }
-        self.process.inform(self.outside.router.controller(), net::versions::in_use());
-        self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
+    fn iteration(&mut self, datagram: &mut Vec<u8>) -> Result<Moment, NodeError> {
+        let (deadline, now) = (self.iterate(datagram)?, self.now);
         if self.outside.report_reader.is_due(now.monotonic, self.process.is_serving()) {
             self.outside.report_reader.post(self.report(now));
         }
@@ -193,15 +164,9 @@ impl Driver {
         {
             self.timings.apply.record(took);
             if self.members().is_present(life) {
-                self.member(life).handle_applied(now, applied);
+                self.process.handle(now, router::Input::Applied(life.member, applied));
             }
         }
-    }
-
-    fn time_for_work(&self, now: Moment) -> Duration {
-        let usual = LONGEST_WORK.min(self.slot / 8);
-        let tick = self.process.members().map(Node::next_tick).fold(self.process.next_intake(), Moment::min);
-        (tick.max(now) - now).clamp(usual, usual * STRETCH_BETWEEN_TICKS)
     }
 
     fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
@@ -237,19 +202,6 @@ impl Driver {
         now
     }
 
-    fn send_datagrams(&mut self) {
-        let now = self.clock.now();
-        while let Some((to, datagram)) = self.network.poll_delayed(now.monotonic) {
-            self.outside.datagrams.send(to, &datagram);
-        }
-        while let Some(to) = self.process.poll_datagram(now, &mut self.datagram) {
-            if self.network.send(now.monotonic, to, &self.datagram) {
-                self.outside.datagrams.send(to, &self.datagram);
-            }
-        }
-        self.outside.datagrams.flush(|peer, need| self.outside.keys.request(peer, need));
-    }
-
     fn handle(&mut self, input: Input) -> Result<(), NodeError> {
         let now = self.clock.now();
         match input {
@@ -267,7 +219,7 @@ impl Driver {
                 if let Done::Synced(_) = done {
                     self.timings.sync.record(took);
                 }
-                self.member(life).handle_disk(now, done);
+                self.process.handle(now, router::Input::Disk(life.member, done));
             }
             Input::Failed(error) => return Err(error),
             Input::MemberFailed(life, error) => self.fail_member(life.member, error)?,
@@ -277,34 +229,36 @@ impl Driver {
                     self.members().dial_ahead(configuration, grid);
                 }
                 let arrives = self.network.reaches_arbiter(now.monotonic);
-                self.member(life)
-                    .handle_arbiter(now, if arrives { reply } else { ArbiterReply::Unreachable });
+                let reply = if arrives { reply } else { ArbiterReply::Unreachable };
+                self.process.handle(now, router::Input::Arbiter(life.member, reply));
             }
             Input::Call(from, request, responder) => {
                 let to = MemberId { shard: request.shard, replica: request.to };
                 if self.has_stream_to(from)
                     && let Some(call) = self.open_calls.open_for_peer(to, responder)
                 {
-                    self.process.handle_call(now, from, call, request);
+                    self.process.handle(now, router::Input::Call(from, call, request));
                 }
             }
             Input::BackupRead(shard, request, responder) => {
-                if let Some(to) = self.replica_of(shard)
+                if let Some(to) = self.process.replica_of(shard)
                     && let Some(call) = self.open_calls.open_for_backup(to, responder)
                 {
-                    self.replica().handle_backup_read(call, request);
+                    self.process.handle(now, router::Input::BackupRead(to, call, request));
                 }
             }
-            Input::ReplyProgress(life, call) => self.member(life).note_reply_progress(call),
+            Input::ReplyProgress(life, call) => {
+                self.process.handle(now, router::Input::ReplyProgress(life.member, call))
+            }
             Input::Reply { life, source, call, reply } => {
                 let reply = reply.filter(|_| self.has_stream_to(source));
-                self.member(life).handle_reply(now, call, reply);
+                self.process.handle(now, router::Input::Reply(life.member, call, reply));
             }
-            Input::Grid(grid) => self.set_grid(grid),
-            Input::MinCopies(copies) => self.process.set_min_copies(copies),
+            Input::Grid(grid) => self.set_grid(now, grid),
+            Input::MinCopies(copies) => self.process.handle(now, router::Input::MinCopies(copies)),
             Input::Route(peer, route) => {
                 self.outside.datagrams.set_address(peer, route.address);
-                self.process.set_datagram_bytes(peer, route.datagram_bytes);
+                self.process.handle(now, router::Input::DatagramBytes(peer, route.datagram_bytes));
             }
             Input::Decryptor(peer, decryptor, responder) => {
                 self.outside.datagrams.add_decryptor(peer, *decryptor);
@@ -312,8 +266,10 @@ impl Driver {
             }
             Input::Encryptor(peer, encryptor) => self.outside.datagrams.set_encryptor(peer, *encryptor),
             Input::Frontier(shard, call, responder) => {
-                let store = self.replica_of(shard).and_then(|member| self.members().store(member).cloned());
-                responder.respond(store.map(|store| (store, self.replica().handle_reader(call))));
+                let store =
+                    self.process.replica_of(shard).and_then(|member| self.members().store(member).cloned());
+                responder
+                    .respond(store.and_then(|store| Some((store, self.process.handle_reader(shard, call)?))));
             }
             Input::Barrier(shard, responder) if self.replica_of(shard).is_none() => responder.respond(None),
             Input::Barrier(_, responder) => {
@@ -324,11 +280,9 @@ impl Driver {
                 }
             }
             Input::Lineage(shard, responder) => {
-                responder.respond(self.replica_of(shard).and_then(|_| self.replica().lineage()).map(Box::new))
+                responder.respond(self.replica_of(shard).and_then(Node::lineage).map(Box::new))
             }
-            Input::Ended(shard, responder) => {
-                responder.respond(self.replica_of(shard).and_then(|_| self.replica().ended()))
-            }
+            Input::Ended(shard, responder) => responder.respond(self.replica_of(shard).and_then(Node::ended)),
             Input::Order(order) => self.obey(now, order),
         }
         Ok(())
@@ -350,97 +304,45 @@ impl Driver {
             Order::Configuration(responder) => {
                 responder.respond(self.process.replica().and_then(Node::configuration).cloned())
             }
-            Order::Testify(shard, responder) => {
-                let members = self.members_of(shard);
-                let testify =
-                    |member: MemberId| Some((member.replica, self.process.member_mut(member)?.testify()));
-                responder.respond(members.into_iter().filter_map(testify).collect());
-            }
+            Order::Testify(shard, responder) => responder.respond(self.process.testify(shard)),
             Order::SetFaults(faults, responder) => {
                 self.set_faults(*faults);
                 responder.respond(());
             }
             Order::Drain(afterward, responder) => {
-                let need = self.process.members().find_map(Node::need_to_stay);
-                if need.is_none() {
-                    self.drain(afterward);
-                }
-                responder.respond(need);
+                let outcome = self.process.ask_to_drain(now).map(|()| self.afterward = afterward);
+                responder.respond(outcome.err());
             }
             Order::FindSuccessor(responder) => {
-                self.process.replica_mut().into_iter().for_each(Node::find_successor);
+                self.process.find_successor();
                 responder.respond(());
             }
             Order::Split(epoch, child, spares, responder) => {
-                let replica = self.process.replica_mut().ok_or(protocol::SplitRefusal::NotServing);
-                responder.respond(replica.and_then(|it| it.split(Some(epoch), child, *spares)));
+                responder.respond(self.process.split(epoch, child, *spares))
             }
             Order::AcceptTime(responder) => {
-                for member in self.process.members().map(Node::member).collect::<Vec<_>>() {
-                    self.process.member_mut(member).into_iter().for_each(Node::accept_time);
-                }
+                self.process.accept_time();
                 responder.respond(());
             }
             Order::CancelSplit(responder) => {
-                self.process.replica_mut().into_iter().for_each(Node::cancel_split);
+                self.process.cancel_split();
                 responder.respond(());
             }
-            Order::GiveUp(lost, epoch, responder) => {
-                let is_here = self.replica_of(lost.shard).is_some();
-                responder.respond(is_here && self.replica().give_up(lost.replica, epoch));
-            }
+            Order::GiveUp(lost, epoch, responder) => responder.respond(self.process.give_up(lost, epoch)),
             Order::AcceptLoss(consent, responder) => {
-                for member in self.members_of(consent.shard) {
-                    self.process.member_mut(member).into_iter().for_each(|node| node.accept_loss(consent));
-                }
+                self.process.accept_loss(consent);
                 responder.respond(());
             }
         }
     }
 
     /// A process drains when the replica set in which it has a place is removed. If it is still in the file, it is a spare.
-    fn set_grid(&mut self, grid: Grid) {
+    fn set_grid(&mut self, now: Now, grid: Grid) {
         let was_draining = self.process.members().any(Node::is_draining);
-        self.process.set_grid(grid);
+        self.process.handle(now, router::Input::Grid(grid));
         if !was_draining && self.process.members().any(Node::is_draining) && self.process.is_in_grid() {
             self.afterward = AfterDrain::Restart;
         }
-    }
-
-    fn drain(&mut self, afterward: AfterDrain) {
-        self.afterward = afterward;
-        self.process.drain(self.clock.now());
-    }
-
-    fn perform(&mut self, member: MemberId, action: Action) -> Result<(), NodeError> {
-        match action {
-            Action::Disk(job) => self.members().disk(member).run(job),
-            Action::Apply(loan) => {
-                let (life, start) = (self.life(member), || LedgerThread::start(self.outside.wakeup.clone()));
-                let thread = self.ledger_thread.take().map_or_else(start, Ok)?;
-                self.ledger_thread.insert(thread).lend(life, loan);
-            }
-            Action::Discard(ledger) => self.members().disk(member).discard(ledger),
-            Action::Arbiter(request) => {
-                let (life, is_cut) =
-                    (self.life(member), !self.network.reaches_arbiter(self.clock.monotonic()));
-                if is_cut || !self.members().ask_arbiter(life, request) {
-                    self.failed_calls.push(Input::Arbiter(life, ArbiterReply::Unreachable));
-                }
-            }
-            Action::Call { call, to, request } => {
-                let life = self.life(member);
-                if !(self.has_stream_to(to) && self.members().call(life, call, to, request)) {
-                    self.failed_calls.push(Input::Reply { life, source: to, call, reply: None });
-                }
-            }
-            Action::Reply { call, reply } => self.open_calls.reply(call, reply),
-            Action::Tell(event) => events::log(member, &event),
-            Action::Close => self.members().close(member),
-            Action::Stop(fatal) if member.replica.is_witness() => self.fail_member(member, fatal.into())?,
-            Action::Stop(fatal) => return Err(fatal.into()),
-        }
-        Ok(())
     }
 
     /// Gives the error back if the process must end.
@@ -459,33 +361,20 @@ impl Driver {
     }
 
     /// Tells each member whose disk is at work on a long job that it is not hung.
-    fn watch_disks(&mut self, now: Moment) {
-        if now < self.next_look_at_disks {
+    fn watch_disks(&mut self, now: Now) {
+        if now.monotonic < self.next_look_at_disks {
             return;
         }
-        self.next_look_at_disks = now + self.slot * SLOTS_BETWEEN_LOOKS_AT_DISKS;
+        self.next_look_at_disks = now.monotonic + self.slot * SLOTS_BETWEEN_LOOKS_AT_DISKS;
         let Some(members) = &self.outside.members else { return };
         let waiting = self.process.members().filter(|node| node.waits_for_disk()).map(Node::member);
         for member in waiting.filter(|&member| members.disk_has_moved(member)).collect::<Vec<_>>() {
-            self.process.member_mut(member).into_iter().for_each(Node::note_disk_progress);
+            self.process.handle(now, router::Input::DiskProgress(member));
         }
     }
 
-    fn member(&mut self, life: Life) -> &mut Node {
-        self.process.member_mut(life.member).expect("a member exists until it is closed")
-    }
-
-    fn members_of(&self, shard: ShardId) -> Vec<MemberId> {
-        self.process.members().map(Node::member).filter(|member| member.shard == shard).collect()
-    }
-
-    fn replica(&mut self) -> &mut Node {
-        self.process.replica_mut().expect("the caller has looked for it")
-    }
-
-    /// Who this process's replica is, if it has one and that is of `shard`.
-    fn replica_of(&self, shard: ShardId) -> Option<MemberId> {
-        self.process.replica().map(Node::member).filter(|member| member.shard == shard)
+    fn replica_of(&self, shard: ShardId) -> Option<&Node> {
+        self.process.replica().filter(|replica| replica.shard() == shard)
     }
 
     fn members(&mut self) -> &mut Members {
@@ -525,5 +414,103 @@ impl Driver {
             earlier_corruption: self.process.earlier_corruption(),
             backup: crate::backups::latest(),
         }
+    }
+}
+
+impl router::Driver for Driver {
+    type Stop = NodeError;
+
+    fn process(&mut self) -> &mut Process {
+        &mut self.process
+    }
+
+    fn take_inputs(&mut self) -> Result<Now, NodeError> {
+        self.outside.wakeup.forget_rings();
+        while let Some(failure) = self.failed_calls.pop() {
+            self.handle(failure)?;
+        }
+        for _ in 0..inbox::CAPACITY {
+            let Ok(input) = self.outside.inputs.try_recv() else { break };
+            self.handle(input)?;
+        }
+        self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
+        let now = self.hear_peers();
+        self.take_back_ledger(now);
+        self.watch_disks(now);
+        self.now = now;
+        Ok(now)
+    }
+
+    fn time_for_work(&mut self, Now { monotonic: now, .. }: Now) -> impl FnMut() -> bool + use<> {
+        let usual = LONGEST_WORK.min(self.slot / 8);
+        let tick = self.process.members().map(Node::next_tick).fold(self.process.next_intake(), Moment::min);
+        let until = Instant::now() + (tick.max(now) - now).clamp(usual, usual * STRETCH_BETWEEN_TICKS);
+        move || Instant::now() < until
+    }
+
+    fn perform(&mut self, member: MemberId, action: Action) -> Result<(), NodeError> {
+        match action {
+            Action::Disk(job) => self.members().disk(member).run(job),
+            Action::Apply(loan) => {
+                let (life, start) = (self.life(member), || LedgerThread::start(self.outside.wakeup.clone()));
+                let thread = self.ledger_thread.take().map_or_else(start, Ok)?;
+                self.ledger_thread.insert(thread).lend(life, loan);
+            }
+            Action::Discard(ledger) => self.members().disk(member).discard(ledger),
+            Action::Arbiter(request) => {
+                let (life, is_cut) =
+                    (self.life(member), !self.network.reaches_arbiter(self.clock.monotonic()));
+                if is_cut || !self.members().ask_arbiter(life, request) {
+                    self.failed_calls.push(Input::Arbiter(life, ArbiterReply::Unreachable));
+                }
+            }
+            Action::Call { call, to, request } => {
+                let life = self.life(member);
+                if !(self.has_stream_to(to) && self.members().call(life, call, to, request)) {
+                    self.failed_calls.push(Input::Reply { life, source: to, call, reply: None });
+                }
+            }
+            Action::Reply { call, reply } => self.open_calls.reply(call, reply),
+            Action::Tell(event) => events::log(member, &event),
+            Action::Close => self.members().close(member),
+            Action::Stop(fatal) if member.replica.is_witness() => self.fail_member(member, fatal.into())?,
+            Action::Stop(fatal) => return Err(fatal.into()),
+        }
+        Ok(())
+    }
+
+    fn begin_sending(&mut self) -> Result<Now, NodeError> {
+        let now = self.clock.now();
+        while let Some((to, datagram)) = self.network.poll_delayed(now.monotonic) {
+            self.outside.datagrams.send(to, &datagram);
+        }
+        Ok(now)
+    }
+
+    fn send(&mut self, now: Now, to: NodeId, datagram: &[u8]) -> Result<(), NodeError> {
+        if self.network.send(now.monotonic, to, datagram) {
+            self.outside.datagrams.send(to, datagram);
+        }
+        Ok(())
+    }
+
+    fn answer(&mut self) -> Result<(), NodeError> {
+        self.outside.datagrams.flush(|peer, need| self.outside.keys.request(peer, need));
+        self.process.poll_verdicts(|verdict, results| match verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
+            true => self.outside.router.answer(verdict, results),
+            false => {
+                verdict.answers(results).for_each(|answer| self.barriers.answer(verdict.ticket, &answer))
+            }
+        });
+        let (intake, later) = (self.process.next_intake(), self.clock.monotonic());
+        if intake > later {
+            self.outside.router.expect_requests_in(intake - later);
+        }
+        if self.process.replica().is_some_and(Node::is_losing_member) {
+            self.outside.router.expect_surge();
+        }
+        self.process.inform(self.outside.router.controller(), net::versions::in_use());
+        self.outside.router.flush(self.process.shard_map().filter(|_| self.process.is_serving()));
+        Ok(())
     }
 }

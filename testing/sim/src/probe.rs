@@ -117,6 +117,9 @@ pub enum Probe {
     ReversedLate,
     EventWasLate,
     EventBecameException,
+    BackupCopiedCheckpoint,
+    BackupReadEntries,
+    BackupFellBehind,
 
     WitnessStoodIn,
     AnsweredWithWitness,

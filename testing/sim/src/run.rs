@@ -36,7 +36,7 @@ pub struct Run {
     pub seed: u64,
     /// Overrides the profile that the seed would draw.
     pub profile: Option<Profile>,
-    /// Leaves out the holds, controls, clearing and feed that some seeds have.
+    /// Leaves out the holds, controls, clearing, feed and backup that some seeds have.
     pub is_plain: bool,
     /// Whether the cluster has spares, if the profile leaves the choice.
     pub has_spares: bool,
@@ -90,6 +90,9 @@ impl Run {
         let is_upgraded = parameters.profile == Profile::Storm && self.seed % 3 == 1 && !self.is_plain;
         let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
         let mut world = World::new(parameters, version, self.seed, trace);
+        if self.seed % 7 < 2 && !self.is_plain {
+            world.begin_backup();
+        }
         world.say(Trace::Events, format_args!("{:?}", world.parameters));
 
         let ending = world.run_and_check(random_scenarios::tell);

@@ -15,18 +15,13 @@ use crate::{Now, SplitOrder, SplitRefusal};
 impl Node {
     /// Begins to split off `child`, whose chain has a [reservation](Configuration::reservation), onto spares `among` these or, if
     /// they are none, onto any. Until a configuration shows the split, the order is lost with this process. It holds only in
-    /// `epoch`, if that is given.
-    pub fn split(
-        &mut self,
-        epoch: Option<types::Epoch>,
-        child: ShardId,
-        among: NodeSet,
-    ) -> Result<(), SplitRefusal> {
+    /// `epoch`.
+    pub fn split(&mut self, epoch: types::Epoch, child: ShardId, among: NodeSet) -> Result<(), SplitRefusal> {
         let is_open = self.is_serving() && self.report.standing == Standing::Open;
         let configuration = self
             .configuration
             .as_ref()
-            .filter(|it| is_open && epoch.is_none_or(|epoch| epoch == it.epoch))
+            .filter(|it| is_open && epoch == it.epoch)
             .ok_or(SplitRefusal::NotServing)?;
         let is_prepared = configuration.splitting.as_ref().is_some_and(|it| it.child == child);
         if is_prepared || configuration.child(child).is_some() {

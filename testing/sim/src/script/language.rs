@@ -109,6 +109,8 @@ pub enum Command {
     Finalize,
     /// Until the next `heal`, this fault strikes some process about every other time that the cue is reached.
     Ambush { cue: Probe, fault: Fault },
+    /// From now on a backup copies each shard's checkpoint and follows its log.
+    BeginBackup,
     /// Lifts every `forbid`.
     Allow,
     /// Plays commands, which are separated by ` ; `, so many times over.

@@ -121,6 +121,7 @@ impl<'a> Player<'a> {
                 demand!(self.world.finalize(), Progress, "the upgrade may not be finalized")
             }
             Command::Ambush { cue, fault } => self.world.lie_in_wait(*cue, *fault),
+            Command::BeginBackup => self.world.begin_backup(),
             Command::Allow => self.allow(),
             Command::Repeat { times, commands } => self.repeat(*times, commands)?,
             Command::Transcript { switch } => self.is_transcribing = *switch == Switch::On,

@@ -105,9 +105,8 @@ impl World {
 
     /// Changes `min_copies` in the machine's cluster file, which a running process follows.
     pub fn set_min_copies(&mut self, node: NodeId, copies: u8) {
-        let host = &mut self.hosts[node];
-        host.min_copies = copies;
-        host.process.iter_mut().for_each(|process| process.core.set_min_copies(copies));
+        self.hosts[node].min_copies = copies;
+        self.hand_now(node, router::Input::MinCopies(copies));
     }
 
     /// Stops the process, and gives its name to a new host with an empty disk.
@@ -122,10 +121,9 @@ impl World {
         let epoch = self.configuration(shard).epoch;
         self.checker.copies[shard.index()].note_loss(node);
         for holder in self.roles(shard).holders.iter() {
-            let process = self.hosts[holder].process.as_mut();
-            if let Some(holder) = process.and_then(|it| it.core.replica_mut()) {
-                holder.give_up(replica, epoch);
-                holder.give_up(replica.as_witness(), epoch);
+            if let Some(holder) = self.core(holder) {
+                holder.give_up(MemberId { shard, replica }, epoch);
+                holder.give_up(MemberId { shard, replica: replica.as_witness() }, epoch);
             }
         }
     }

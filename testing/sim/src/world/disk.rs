@@ -5,7 +5,7 @@ use std::time::Duration;
 use storage::{Disk, Done, Job, MemoryDisk, Recovery, Store, StoreError};
 use types::{MemberId, NodeId};
 
-use super::host::{Input, Pid};
+use super::host::Pid;
 use super::{Death, World, WorldEvent};
 use crate::Trace;
 use crate::checker::DiskUse;
@@ -85,7 +85,7 @@ impl World {
                     self.check_copies(member.shard)?;
                 }
                 let wait = self.half_a_job(pid.node);
-                self.deliver(pid, wait, Input::Disk(member, Box::new(done)));
+                self.deliver(pid, wait, router::Input::Disk(member, done).into());
                 Ok(())
             }
             Err(error) => self.stop_for_disk(pid.node, &error),

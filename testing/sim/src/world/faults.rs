@@ -64,7 +64,8 @@ impl World {
                     (1, replicas),
                     (1, self.replica_set_of(node)),
                 ]);
-                nodes.iter().for_each(|node| self.drain(node));
+                let drain = self.rng.pick(&[Self::drain, Self::drain, Self::ask_to_drain]);
+                nodes.iter().for_each(|node| drain(self, node));
             }
             Fault::ArbiterDown => {
                 let span = span * self.rng.pick(&[1, 4, 16]);

@@ -36,22 +36,22 @@ impl World {
 
     /// Asks one of its parent's replicas to split off `child`, unless that exists. It may refuse.
     pub fn order_split(&mut self, child: ShardId) {
-        if let Some(outcome) =
-            self.any_replica_of_parent(child).map(|it| it.split(None, child, NodeSet::EMPTY))
-        {
+        // The operator has just asked that replica for its epoch.
+        let split = |it: &mut router::Process| Some(it.split(it.replica()?.epoch(), child, NodeSet::EMPTY));
+        if let Some(outcome) = self.any_replica_of_parent(child).and_then(split) {
             self.say(Trace::Events, format_args!("== the operator orders {child:?}: {outcome:?}"));
         }
     }
 
     pub fn cancel_split(&mut self, child: ShardId) {
-        self.any_replica_of_parent(child).into_iter().for_each(protocol::Node::cancel_split);
+        self.any_replica_of_parent(child).into_iter().for_each(router::Process::cancel_split);
     }
 
-    fn any_replica_of_parent(&mut self, child: ShardId) -> Option<&mut protocol::Node> {
+    fn any_replica_of_parent(&mut self, child: ShardId) -> Option<&mut router::Process> {
         let parent = self.configuration(child).reserved_for?;
         let holders = self.roles(parent).holders;
         let node = self.rng.node(holders)?;
-        self.node_mut(node).filter(|it| it.shard() == parent)
+        self.core(node).filter(|it| it.replica_of(parent).is_some())
     }
 
     /// The operator orders splits, and now and then cancels one, until the world is healed.

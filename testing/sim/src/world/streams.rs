@@ -26,6 +26,8 @@ pub enum Stream {
     Retries,
     /// Which disks the checks read or remember, and whom the feed's reader asks.
     Patrol,
+    /// Whom a backup asks.
+    Backup,
     /// A machine's clock, and the seeds of each life of its process.
     Machine(Party),
     Gateway(u32),
