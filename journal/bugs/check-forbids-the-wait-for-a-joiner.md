@@ -14,6 +14,9 @@ A sequencer lets a request wait 500 slots for that. The run's gateways had drawn
 **Fix.** The check excuses a gateway's own timeout if a joiner of that shard was throttling at every look during that wait, and a router had the decision within 600 slots. Any refusal or longer wait still fails.
 A first version asked only for some throttling within those 600 slots, which an independent check found too lax.
 
-**Tests.** Both seeds pass with this change.
+**That was the wrong fix.** One look at a throttling joiner excused a timeout, and the check had been right: a pause must cost no request. On 2027-01-10 the excuse was deleted, and the sequencer's wait became 250 slots.
+A lone member still waits 1,500, as its answers are on one disk.
 
-**Cost.** None. A gateway whose deadline is 500 ms or less can still see `unknown` while a replica rejoins over a bad link.
+**Tests.** The profile `calm`, and the scenario `slow-copy-stops-payments`, whose limit went from 950 ms to 450 ms.
+
+**Cost.** A joiner's throttle is ignored after 250 ms of waiting instead of 500 ms, so under a load that does not slow down it may need another attempt.

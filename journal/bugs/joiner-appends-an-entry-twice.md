@@ -11,6 +11,7 @@ We saw that the log ended with the first of the waiting entries. That the replay
 
 **Fix.** The catching up drops what the log has overtaken, and fetches again from its end.
 
-**Tests.** `a_joiner_appends_no_entry_that_a_replay_for_the_feed_has_appended` runs that seed, which panics without the fix. It is no scripted scenario, so a later change of the protocol may cost it its stage.
+**Tests.** The scenario `joiner-appends-an-entry-twice`, which panics without the fix. It replaced the pinned seed on 2027-01-10.
+Our first two scripts had both fetches wait for room at once, and showed nothing, as a displaced replica stops catching up. It starts again when the members fall silent, and only then meets its old entries.
 
 **Cost.** None.

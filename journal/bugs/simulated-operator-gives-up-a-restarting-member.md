@@ -11,6 +11,6 @@ That member did not answer, so the consent gave it up too. The real command name
 
 **Fix.** That operator waits until every member runs. No check is changed, and the profile `accept-loss` still gives up members that are gone.
 
-**Tests.** The seed passes with this change.
+**Tests.** The seed passes with this change. That took consents during a restart out of the random runs, so the scenario `loss-is-accepted-while-a-member-restarts` gives them, and excuses no answer.
 
 **Cost.** None.
