@@ -18,3 +18,5 @@ of its own, since either may be another day's shipment. Naming a row after only 
 **Limit,** from reading the code and not staged. If both versions of the file were run while the card was unknown, the row is listed twice. The posting closes one, and a person must dismiss the other.
 
 [Another rule](../decisions/rows-without-a-step.md) has since replaced this fix for finalized clusters.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -13,3 +13,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Tests.** `test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry`, and the script `clearing/corrected_file_posts_a_dismissed_row_after_expire.py`.
 
 **Cost.** `clear` makes one more read for each card key, for each card that has a row without a step.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -28,3 +28,5 @@ Whoever finishes a link under a newer key shows the old ID's dismissals to the n
 `test_an_edge_that_has_only_a_cards_new_id_heeds_a_dismissal_under_its_old_one` and `test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismissed`.
 
 **Cost.** An edge makes one more read for an event of a card that has dismissals. After a change of key, such a dismissal takes 336 more bytes of `account_memory`, and a forwarded card two more links. A twin that differs in naming its currency may be listed once its line is resolved. The same choice then closes it, and moves nothing.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -1,6 +1,6 @@
 # The dismissal of an unknown card's event was missed, and looking for it needed every shard
 
-Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the new resolutions](resolutions-bind-nobody.md).
 
@@ -28,8 +28,9 @@ We had rejected this twice: first because a corrected row would have been `resol
 That fix caused a double posting, which an independent test found within the hour. The corrected row was `id_conflict`, `clear` then posted a second version of it, and `resolve` took the person to know of that (`clearing/dismissed_wrong_card_lets_a_row_be_posted_twice.py`).
 It also missed a row whose file had gained a line (`clearing/dismissed_row_in_a_longer_file_is_posted.py`). A row that was dismissed on a card now casts doubt on all its versions, on every account, so only a person posts any of them.
 
-**What remains.** An HTTP edge has only the card's new ID, and `resolve` only the old one. Unless a link or a command has had the number since the dismissal, or a command before it, a repeat there is listed again, where it should be `resolved`. No money moves unless a person posts it.
-`clearing/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it, and is expected to fail.
+**What release 0.4 left.** An HTTP edge has only the card's new ID, and `resolve` only the old one. So after a change of key, a repeat there could be listed again with no sign that it had been dismissed.
+
+**Under rules 10** only the table on every shard is left, and the cards, links and edges keep nothing. A repeat that does not come on the same unknown card is listed once more, and the list says that it was dismissed before. That is now the documented behaviour, since an account cannot tell a repeat from a corrected card. [One reference is posted once](../decisions/one-reference-is-posted-once.md) has the decision. `clearing/dismissal_under_an_old_card_id_misses_an_edges_link.py` shows it.
 
 | Rejected | Why |
 | --- | --- |
@@ -41,7 +42,9 @@ It also missed a row whose file had gained a line (`clearing/dismissed_row_in_a_
 | Have the link carry the dismissals | A link is one request to the card's shard, which any issuer's client may send, and no request spans two shards. |
 | Decline a bare link of a card that has dismissals | A documented program could then not link that card at all. |
 
-**Cost.** Such a dismissal takes 256 more bytes of `account_memory` with its card and on every shard, and leaves one more `resolve` in the feed, with a key of zeros. A link takes one more read for each card key. If those get no answer, its outcome is `unknown`.
+**Cost in release 0.4.** Such a dismissal takes 256 more bytes of `account_memory` with its card and on every shard, and leaves one more `resolve` in the feed, with a key of zeros. A link takes one more read for each card key. If those get no answer, its outcome is `unknown`.
 Each event takes one more look in the table of choices. A row whose card is corrected only after its dismissal needs a person again.
 
 **Tests.** `the_dismissal_of_an_unknown_card_is_a_conflict_on_every_account_after_a_split_and_a_restore`, `test_a_row_that_was_dismissed_on_a_card_that_stays_unknown_needs_a_person_on_any_shard`, `test_a_dismissal_follows_its_card_to_its_account`, `test_a_cards_account_takes_its_dismissals_without_the_archive`, and the scripts.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -27,3 +27,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 while their cards were unknown. If two accounts have identical parts under one hold's ID, correcting a card's number can renumber them.
 
 [Another rule](../decisions/rows-without-a-step.md) has since replaced this fix for finalized clusters.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -25,3 +25,5 @@ The seeded test never gave a row a step, or corrected its hold.
 **Cost.** A final row that is an exception both before and after finalizing is listed twice, as a part is, and `clear` reads the keys of both. A final row with a known reference and another note or retrieval number is an exception, where it was `done_before`.
 
 **Limit,** from reading the code. A final row with a reference, or a row with a step, is one event on any card. So if it is dismissed under one unknown card, and that card is then linked to its account, it is dismissed under the account's other cards too. [A test has since shown that](dismissed-copy-drops-its-original.md), also for a part in two files.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -13,3 +13,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Tests.** `a_part_from_before_rules_9_is_known_by_its_reference_in_a_file_that_has_gained_the_final_row`, and the script `clearing/finalizing_makes_an_exception_of_a_posted_row.py`.
 
 **Cost.** For such a row `clear` reads one more key of a resolution, and one more for each card key.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

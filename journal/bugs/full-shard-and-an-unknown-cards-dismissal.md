@@ -10,8 +10,10 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Fix.** Each binding tells every shard again. If one is full, finalizing fails and `archive expire` passes no such dismissal, as for any choice that waits for memory. `resolve` now says what it has left behind.
 
-**What remains.** Until the memory is raised and a command has run, the full shard can post what release 0.3 dismissed. After a refused dismissal, the event needs a person on the shards that had room. Asking each shard for room first would only narrow that, and was not built.
+Since release 0.5, `clear` and `resolve` refuse to run while any such choice waits for memory, and a restored shard takes no such event meanwhile. A refused dismissal stays listed, and the shards that had room can only leave its event to a person. The manual says so. Asking each shard for room first would only narrow that, and was not built.
 
-**Tests.** `clearing/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py`. `clearing/refused_dismissal_binds_the_other_shards.py` is expected to fail.
+**What remains.** If a cluster of release 0.3 is migrated in place, an edge can post what that release dismissed until `upgrade --finalize` has succeeded, as it could under 0.3. A ledger cannot tell that its last entry had the rules of 0.3 and not those of 0.4, and having every upgraded shard wait would stall advices in each rolling upgrade.
+
+**Tests.** `clearing/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py` and `clearing/refused_dismissal_binds_the_other_shards.py`. `clearing/row_overtakes_the_dismissals_of_a_migrated_0_3.py` is expected to fail.
 
 **Cost.** Each `clear` and `resolve` sends every shard one request for each archived dismissal of a card that is still unknown.

@@ -16,3 +16,5 @@ That also covers a row with a step whose corrected version has been posted.
 `clearing/corrected_file_leaves_may_be_captured_open.py`, `clearing/posted_reference_stays_listed_on_a_second_card.py` and `clearing/row_listed_by_two_versions_is_posted_twice.py`.
 
 **Cost.** The exception of a row without a reference stays listed after a file with other rows has posted its like, and a person must dismiss it. The command has one more byte.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

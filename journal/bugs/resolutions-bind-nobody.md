@@ -27,7 +27,7 @@ A gateway that finds the card by itself does not read the key, and is bound only
 
 **What release 0.3 stored.** No shard can see another's hashes. So finalizing, `clear`, `resolve` and `archive expire` give each such choice to its account's shard, and `clear` and `resolve` also ask for the hash itself. If the
 archive had lost a choice before the upgrade, nothing names its event any more. `clear` still finds it by the row's key, but another sender can post that event until the ledger forgets its ID
-(`clearing/expired_resolution_of_0_3_binds_only_clear.py`, which is expected to fail).
+(`clearing/expired_resolution_of_0_3_binds_only_clear.py`).
 Before finalizing, `resolve` refuses whatever a repeat could undo.
 
 Two ways could close that gap, since only the event leads to its hash, and the hash may be on any shard.
@@ -38,6 +38,8 @@ Two ways could close that gap, since only the event leads to its hash, and the h
 | Copy every hash to every shard | Not built. No request lists the hashes, and after `resolve --earlier` there may be millions, for which each shard would need memory for good. |
 
 Refusing to finalize while the ledger has a hash that the archive lacks would not do either. Only the row's file can name its event, so a cluster without that file could never finalize.
+
+Rules 10 close the gap in a third way, with [a fence by time](../decisions/one-reference-is-posted-once.md#the-fence). `clear` reads no hashes any more.
 
 **Rejected.**
 
@@ -51,7 +53,7 @@ It also showed a command whose repeat was `too_old`, because its own remedy had 
 
 **Tests.** `no_order_of_operators_senders_and_archives_posts_an_exception_twice_or_against_its_choice` searches the races on the real ledger. `crates/ledger/tests/ledger/resolutions.rs` has the table and the
 checks. `test_a_resolved_row_is_posted_by_no_sender_once_its_cause_has_passed`, `test_a_second_shipment_is_not_dropped_when_it_is_given_a_used_step` and
-`resolutions_from_before_an_upgrade_is_finalized_bind_every_sender_afterward` use the programs.
+`clearing/choices_of_0_3_bind_every_sender_after_a_migration.py` use the programs.
 
 **Cost.** Version 16 has a new request, a new outcome, a new detail in the feed and a new part of a checkpoint. A resolution takes 256 bytes of `account_memory`, where it took 80. A split copies the table
 once, and each event takes one look in it. `clear` makes one more read for each row, and one for each card key. So does an edge for an advice or a reversal by card, which adds a round trip. None of this was timed.

@@ -13,3 +13,5 @@ Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 **Tests.** `test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open` and `clearing/row_listed_across_finalizing_is_dropped_as_its_own_copy.py`.
 
 **Cost.** `clear` reads the archive's exceptions once more, and keeps their keys. The row's line in the report still says `resolved`.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

@@ -15,3 +15,5 @@ numbers but not the file's name, so one row took the identity of another.
 **Tests.** `no_history_of_files_links_and_choices_posts_a_payment_twice_or_loses_it`, and the scripts `clearing/corrected_card_posts_its_neighbour_twice.py` and `clearing/linking_cards_credits_a_dismissed_refund.py`.
 
 **Cost.** After such a correction the row that was posted is `id_conflict`, where release 0.3 said `done_before`. Before finalizing, rows have that release's digests, and equal ones are still counted by account.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

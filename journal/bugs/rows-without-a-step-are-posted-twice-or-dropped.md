@@ -38,3 +38,5 @@ the promise that exit code 0 means every row is posted, and the second wins. A r
 
 **Test.** The model's stories of rows without a step, the tests of `clear/names.rs`, and `testing/end_to_end/test_rows_without_steps.py`. On real processes, in `testing/regressions`: `known/corrected_row_without_a_step_is_posted_twice.py`, and
 in `purchases/` the scripts `unchanged_partial_row_is_posted_again_beside_its_final_row.py`, `second_equal_refund_or_charge_is_dropped_as_done_before.py` and `shipments_on_two_cards_of_one_account_are_taken_for_one.py`.
+
+**Since release 0.5** [every new row has a step and a reference](../decisions/one-reference-is-posted-once.md), and some of these tests have gone with the code that named rows. Their stories are played with both columns in `testing/end_to_end/test_versions_of_rows.py`, and across an upgrade in `clearing/rows_and_choices_of_0_4_are_honoured_across_the_upgrade.py`.

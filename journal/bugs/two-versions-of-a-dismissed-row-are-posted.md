@@ -1,6 +1,6 @@
 # Two versions of a row are posted after its dismissal on a wrong card
 
-Severity: wrong money. Status: open. Date: 2027-01-09.
+Severity: wrong money. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the fix that doubts every version of such a row](dismissal-of-an-unknown-card-is-missed.md), which opened both ways.
 
@@ -11,6 +11,6 @@ Severity: wrong money. Status: open. Date: 2027-01-09.
 
 **Cause.** `has_newer_rival` sees only rivals of which one has no step. And a row that is `id_conflict` only for a dismissal sets `knows_conflict`, which turns off the ledger's check for a version that was posted since.
 
-**Fix.** None was built. The first case may need only a rival of the same step in `has_newer_rival`. The second needs the ledger to know which versions the person has seen. Undoing the fix would bring back a double posting that takes only one corrected row.
+**Fix.** Release 0.4 shipped without one. We had thought that the ledger would need to know which versions a person has seen. It only needs to compare references, which rules 10 do for events and for choices alike. [One reference is posted once](../decisions/one-reference-is-posted-once.md) has the decision.
 
-**Tests.** `clearing/two_doubted_versions_of_a_stepped_row_are_both_posted.py` and `clearing/row_that_only_a_dismissal_doubts_is_posted_beside_its_correction.py` are expected to fail.
+**Tests.** `clearing/two_doubted_versions_of_a_stepped_row_are_both_posted.py` and `clearing/row_that_only_a_dismissal_doubts_is_posted_beside_its_correction.py`.

@@ -1,6 +1,6 @@
 # Three errors of a network that no ledger can see
 
-Severity: wrong answer. Status: open. Date: 2027-01-09.
+Severity: wrong answer. Status: no fix is possible. Date: 2027-01-09.
 
 **Who found it.** A review of the documents, which state all three as limits.
 
@@ -20,3 +20,5 @@ Severity: wrong answer. Status: open. Date: 2027-01-09.
 **What is done.** The error is seen once the rows have come. `exceptions --unconfirmed` lists a debit that no row has confirmed, and a row for 0 cancels it. Two messages or rows that differ under one ID and step make an exception.
 
 **Test.** The model in `testing/purchases` demands, also for one ID with two purchases, that any difference from the network's books is listed once every row has come.
+
+They are now among [the stated assumptions](../../docs/operating/clearing.md#assumptions), with a fourth: a row with a life-cycle ID that names the wrong account looks just like an offline sale there.

@@ -1,6 +1,6 @@
 # Which row is which, when rows have no step
 
-Date: 2027-01-09.
+Date: 2027-01-09. It has been replaced by [requiring a step and a reference](one-reference-is-posted-once.md). The code and tests that it names are in commit 68c2bb2c.
 
 Three rounds of mending single cases had left [two](../bugs/rows-on-two-cards-are-renumbered.md) [kinds](../bugs/posted-row-stays-listed.md) of wrong balance that release 0.3 does not have. Both came from guesses. `clear` let an edit or a link
 give one row the identity of another, and the list guessed from the archive which posting had closed which exception.

@@ -46,6 +46,17 @@ def query(report, columns, more=""):
     return duckdb.sql(f"SELECT {columns} FROM read_csv('{report}', types={{'exception': 'text', 'id': 'text'}}) {more}").fetchall()
 
 
+def shipment(hold, amount, number=1, **more):
+    """The row of a plain hold's shipment with this number."""
+    return {"hold": hold, "amount": amount, "step": f"P{number:02}", "reference": f"74{number:02}"} | more
+
+
+def quoted(amount, trace, **more):
+    """A row from before the migration."""
+    sent_at = time.strftime("%m%d%H%M%S", time.gmtime())
+    return {"amount": amount, "sent_at": sent_at, "trace": trace, "acquirer": 4711, "terminal": "TILL 1", "step": "P01", "reference": "7401"} | more
+
+
 def new_reference():
     return f"74{secrets.randbelow(10**21):021}"
 
@@ -229,43 +240,44 @@ def test_a_plain_hold_is_cleared_by_its_id_and_a_capture_is_not_posted_again(req
         ada.plain(f"/holds/{hold}/captures", 420)
     if cluster_name == "forgetful":
         eventually("the ledger to forget", lambda: ada.cluster.request(f"reverse --account 0 --id {refund}")["outcome"] == "too_old")
-    part = {"amount": 100, "type": "partial", "hold": shipped}
-    rows = [{"amount": 650, "hold": whole}, part, part, {"amount": 420, "hold": captured}, {"amount": 30, "type": "refund", "hold": refund}]
+    parts = [shipment(shipped, 100, number, type="partial") for number in (1, 2)]
+    rows = [shipment(whole, 650), *parts, shipment(captured, 420), shipment(refund, 30, type="refund")]
     assert ada.clear(*rows) == ["over_hold", "matched", "matched", "posted_before", "credited"]
     assert ada.clear(*reversed(rows)) == ["done_before"] * 5
-    assert ada.clear(part | {"amount": 50}, {"amount": 500, "hold": unclear}) == ["id_conflict", "may_be_captured"]
+    assert ada.clear(parts[0] | {"amount": 50}, shipment(unclear, 500), shipment(new_key(), 5)) == ["id_conflict", "may_be_captured", "no_such_hold"]
     assert ada.books()[0] == 650 + 200 + 420 + 420 - 30
 
 
 @pytest.mark.parametrize("cluster_name", ["archived", "forgetful"])
-def test_a_row_without_a_step_is_not_posted_again_however_it_is_edited(request, cluster_name):
+def test_a_row_is_not_posted_again_however_it_is_edited(request, cluster_name):
     ada = Holder(request.getfixturevalue(cluster_name), currency=None)
-    shipped, ended, halved = (ada.plain("/holds", 600) for _ in range(3))
-    part, last = {"amount": 100, "type": "partial", "hold": shipped, "note": "Monday"}, {"amount": 70, "hold": ended}
-    pair = [part | {"amount": 30, "note": note} for note in "ab"]
-    halves = [{"amount": 300, "hold": halved, "type": it} for it in ("purchase", "partial")]
-    assert "id_conflict" not in ada.clear(part, last, *pair, *halves)
+    shipped, ended = (ada.plain("/holds", 600) for _ in range(2))
+    part, last = shipment(shipped, 100, type="partial"), shipment(ended, 70)
+    assert ada.clear(part, last) == ["matched"] * 2
     if cluster_name == "forgetful":
         probe = new_key()
         eventually("the ledger to forget", lambda: ada.cluster.request(f"reverse --account 0 --id {probe}")["outcome"] == "too_old")
-    assert set(ada.clear(*reversed([part, last, *pair, *halves]))) == {"done_before"}
+    assert set(ada.clear(last, part | {"note": "Monday", "retrieval_number": "R1"})) == {"done_before"}
 
-    edits = [{"note": "monday"}, {"note": ""}, {"reference": "74"}, {"retrieval_number": "R1"}, {"step": "P02"}]
-    for row in [*(part | edit for edit in edits), last | {"type": "partial"}, last | {"step": "P03"}, pair[1]]:
-        assert (ada.clear(row), ada.books()) == (["id_conflict"], (830, 440)), row
+    edits = [{"reference": "7400"}, {"step": "P02"}, {"amount": 5}, {"type": "purchase"}, {"step": "P03", "amount": 5}]
+    for row in [*(part | edit for edit in edits), last | {"type": "partial"}, last | {"step": "P03"}]:
+        assert (ada.clear(row), ada.books()) == (["id_conflict"], (170, 500)), row
+        if row["reference"] == part["reference"]:
+            refused = ada.resolve(f"{ada.keys[0]} --purchase {row['hold']} --step P09")
+            assert (refused.returncode, "its reference has been posted" in refused.stderr, ada.books()) == (1, True, (170, 500)), row
 
-    # A person knows that Tuesday's is another shipment. One with another amount or type may be a correction, and needs a person too.
-    tuesday = part | {"note": "Tuesday"}
-    assert ada.clear(part | {"amount": 5}) == ada.clear(tuesday) == ["id_conflict"]
+    # A person knows that Tuesday's is another shipment, although it has Monday's step.
+    tuesday = part | {"reference": "7402"}
+    assert ada.clear(tuesday) == ["id_conflict"]
     assert ada.resolve(f"{ada.keys[0]} --purchase {shipped} --step P02").returncode == 0
-    assert (ada.clear(tuesday), ada.books()) == (["resolved"], (930, 340))
-    assert (ada.clear(part | {"type": "purchase"}), ada.books()) == (["id_conflict"], (930, 340))
+    assert (ada.clear(tuesday), ada.books()) == (["resolved"], (270, 400))
+    assert (ada.clear(tuesday | {"step": "P03"}), ada.books()) == (["id_conflict"], (270, 400))
 
 
 def test_a_row_of_a_plain_hold_is_not_posted_where_its_capture_cannot_see_it(ada):
     hold = ada.plain("/holds", 1_000)
     first = ada.plain("/postings", 420, hold=hold, keep_hold=True)
-    row = {"amount": 500, "hold": hold}
+    row = shipment(hold, 500)
     assert ada.clear(row) == ["may_be_captured"]
     refused = ada.resolve(f"{ada.keys[0]} --new")
     ada.plain("/postings", 500, hold=hold)
@@ -291,12 +303,13 @@ def test_an_exception_is_listed_once_with_its_copies_and_two_operators_post_it_o
     assert (listed["key"], listed["reason"], listed["amount"], listed["copies"], ada.books()) == (key, "id_conflict", 250, 2, (100, 0))
     assert key in ada.cluster.run("exceptions").stdout
 
-    choices = ["--new", "--new", f"--purchase {row['life_cycle']} --step P02", f"--purchase {ids()} --step P01"]
+    assert ada.send("0100", other := ids(), "A01", 250) == "00"
+    choices = ["--new", "--new", f"--purchase {row['life_cycle']} --step P02", f"--purchase {other} --step P01"]
     with ThreadPoolExecutor() as pool:
         runs = list(pool.map(lambda choice: ada.resolve(f"{key} {choice}"), choices))
     assert len({choice for choice, run in zip(choices, runs) if run.returncode == 0}) == 1, runs
     assert "has been resolved with" in ada.resolve(f"{key} --dismiss").stderr
-    assert (ada.clear(row), ada.listed(), ada.books()) == (["resolved"], [], (350, 0))
+    assert (ada.clear(row), ada.listed(), ada.books()[0]) == (["resolved"], [], 350)
 
 
 def test_a_dismissed_row_is_never_posted_although_its_cause_is_mended(archived):
@@ -354,10 +367,9 @@ def test_a_posting_is_unconfirmed_until_its_row_comes_and_a_row_for_0_cancels_it
 
 
 def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_settled_by_rule(ada):
-    sent_at = time.strftime("%m%d%H%M%S", time.gmtime())
-    rows = [{"amount": 500, "sent_at": sent_at, "trace": trace, "acquirer": 4711, "terminal": "TILL 1"} for trace in range(6)]
+    rows = [quoted(500, trace) for trace in range(6)]
     rows[4]["type"] = "refund"
-    rows.append(rows[5] | {"type": "partial"})
+    rows.append(rows[5] | {"type": "partial", "step": "P02", "reference": "7402"})
     assert (set(ada.clear(*rows)), ada.books()) == ({"no_purchase_id"}, (0, 0))
     # These are the IDs under which the last release kept the holds.
     (held, completed, otherwise, _, refund, shipped, _), keys = ada.ids, ada.keys
@@ -376,8 +388,7 @@ def test_rows_from_before_the_upgrade_reach_a_person_and_the_plain_ones_are_sett
 
 
 def test_a_row_from_before_the_upgrade_is_not_taken_for_an_earlier_shipment_of_its_amount(ada):
-    sent_at = time.strftime("%m%d%H%M%S", time.gmtime())
-    ada.clear({"amount": 300, "sent_at": sent_at, "trace": 1, "acquirer": 4711, "terminal": "TILL 1"})
+    ada.clear(quoted(300, 1))
     assert ada.curl.decide("POST", ada.account, "/holds", {"amount": 600}, ada.ids[0])["outcome"] == "ok"
     ada.plain("/postings", 300, hold=ada.ids[0], keep_hold=True)
     ada.resolve("--earlier")
@@ -405,7 +416,7 @@ def test_each_row_is_posted_once_across_kills_a_rival_and_a_failover(tmp_path, a
     with Cluster(tmp_path, crash_after=300, options=f"--shards 2 --archive {FORGETS}") as cluster:
         accounts = [{"number": number, "balance": OPENING, "limit": 0, "currency": 978} for number in range(ACCOUNTS)]
         cluster.run(f"import {write(tmp_path / 'accounts.csv', accounts)}")
-        names = [{"life_cycle": life_cycle(-age), "step": "P01", "reference": row} for row in range(16_000)]
+        names = [{"life_cycle": life_cycle(-age), "step": "P01", "reference": 1 + row} for row in range(16_000)]
         rows = [{"account": row % ACCOUNTS, "amount": 1 + row % 3, "currency": 978} | it for row, it in enumerate(names)]
         write(tmp_path / "day.csv", rows)
 

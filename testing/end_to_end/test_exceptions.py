@@ -8,7 +8,7 @@ from clockwork import CardKey, new_id
 from processes import Cluster, eventually
 from python_calls import connect
 from test_cards import post
-from test_clearing import DAY, FORGETS, Holder, clear, conflict, write
+from test_clearing import DAY, FORGETS, Holder, clear, conflict, quoted, shipment, write
 
 from clients import Curl, Line, about, life_cycle, message, new_card_number, page
 
@@ -32,7 +32,7 @@ def alone(tmp_path):
 
 
 def send_row(curl, account, purchase, amount, **more):
-    body = {"step": "P01", "class": "row", "amount": amount, "currency": 978} | more
+    body = {"step": "P01", "class": "row", "amount": amount, "currency": 978, "digest": "74"} | more
     return curl.call("POST", f"/v1/accounts/{account}/purchases/{purchase}/events", body).body["outcome"]
 
 
@@ -71,7 +71,7 @@ def test_a_resolved_row_is_posted_by_no_sender_once_its_cause_has_passed(ada, ch
     row = {"hold": hold, "amount": 55, "type": "partial", "step": "P02", "reference": "7402"}
     assert ada.clear(row) == ["may_be_captured"]
     [key] = ada.keys
-    assert ada.clear({"hold": hold, "amount": 40, "step": "P01"}) == ["posted_before"]
+    assert ada.clear(shipment(hold, 40)) == ["posted_before"]
     assert ada.resolve(f"{key} {choice}").returncode == 0
     assert ada.clear(row, row | {"currency": 978}) == ["resolved"] * 2
     assert send_row(ada.curl, ada.account, hold, 55, step="P02", keep_hold=True, digest="7402") == "resolved"
@@ -87,7 +87,7 @@ def test_two_terminals_reversals_without_ids_are_two_exceptions(ada):
 
 def test_a_second_shipment_is_not_dropped_when_it_is_given_a_used_step(ada):
     hold = ada.plain("/holds", 400)
-    monday, *later = ({"amount": 100, "type": "partial", "hold": hold, "note": day} for day in ("Monday", "Tuesday", "Wednesday"))
+    monday, *later = (shipment(hold, 100, type="partial", reference=day) for day in ("Monday", "Tuesday", "Wednesday"))
     ada.clear(monday)
     codes = []
     for row in later:
@@ -101,7 +101,7 @@ def test_a_hold_with_hundreds_of_captures_and_rows_hides_no_exception(ada):
     hold = ada.plain("/holds", 1_000)
     captures = [{"kind": "capture", "account": ada.account, "id": life_cycle(), "hold": hold, "amount": 1} for _ in range(500)]
     ada.curl.call("POST", "/v1/batch", {"requests": captures})
-    assert set(ada.clear(*[{"amount": 1, "type": "partial", "hold": hold}] * 500)) == {"record_full"}
+    assert set(ada.clear(*(shipment(hold, 1, 1 + it % 99, type="partial", reference=1 + it) for it in range(500)))) == {"record_full"}
     assert (ada.resolve(f"{ada.keys[0]} --dismiss").returncode, len(ada.listed())) == (0, 499)
 
 
@@ -126,7 +126,7 @@ def test_a_row_from_before_the_upgrade_is_not_dismissed_for_a_posting_that_has_h
 
 def quoted_row(ada, **more):
     """Makes an exception of a row of 300 from before the upgrade, and places its hold."""
-    ada.clear({"amount": 300, "sent_at": time.strftime("%m%d%H%M%S", time.gmtime()), "trace": 1, "acquirer": 4711, "terminal": "TILL 1"} | more)
+    ada.clear(quoted(300, 1, **more))
     assert ada.curl.decide("POST", ada.account, "/holds", {"amount": 300}, ada.ids[0])["outcome"] == "ok"
 
 
@@ -213,6 +213,7 @@ def expect_dismissed_on_its_card(ada, row, line):
     """A sender that names the account may have the original of a dismissed copy, so it is left to a person."""
     assert send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"]) == "id_conflict"
     [listed] = ada.listed()
+    assert listed["dismissed_before"]
     assert (ada.resolve(f"{listed['key']} --dismiss").returncode, clear(ada.cluster, line)[0], ada.books()) == (0, 0, (0, 0))
     outcome = send_row(ada.curl, ada.account, row["life_cycle"], 700, digest=row["reference"])
     assert (outcome, ada.listed(), ada.books()) == ("resolved", [], (0, 0))
@@ -230,8 +231,9 @@ def test_the_dismissal_of_a_copy_on_another_card_leaves_its_original_to_a_person
     for number in numbers:
         cluster.run(f"card link --account {alone.account} --card-key key", input=number)
     cluster.run(f"resolve {copy} --dismiss")
-    assert (clear(cluster, other_line)[0], clear(cluster, line)[0]) == (0, 1)
+    assert (clear(cluster, other_line)[0], clear(cluster, line)[0], alone.books()) == (1, 1, (0, 0))
     [listed] = alone.listed()
+    assert listed["dismissed_before"]
     cluster.run(f"resolve {listed['key']} --new")
     assert (clear(cluster, other_line)[0], clear(cluster, line)[0], alone.listed(), alone.books()) == (0, 0, [], (700, 0))
 
@@ -267,17 +269,18 @@ def test_a_row_that_an_edge_and_a_file_have_sent_on_an_unknown_card_is_one_excep
     assert (listed["copies"], refused.returncode, listed["key"] in refused.stderr) == (2, 1, True)
     cluster.run(f"card link --account {alone.account} --card-key key", input=number)
     cluster.run(f"resolve {listed['key']} {choice}")
-    assert (all_listed(cluster), clear(cluster, line)[0], alone.books()) == ([], 0, (paid, 0))
+    assert (all_listed(cluster), clear(cluster, line)[0], alone.books()) == ([], choice == "--dismiss", (paid, 0))
+    assert [it["dismissed_before"] for it in all_listed(cluster)] == [True] * (choice == "--dismiss")
 
 
 def test_a_row_that_was_sent_with_and_without_its_currency_is_one_exception(ada):
     hold = ada.plain("/holds", 100)
     ada.plain(f"/holds/{hold}/captures", 40)
-    row = {"hold": hold, "amount": 55, "type": "partial", "step": "P02"}
+    row = shipment(hold, 55, 2, type="partial")
     assert ada.clear(row) + ada.clear(row | {"currency": 978}) == ["may_be_captured"] * 2
     [copy], [listed] = ada.keys, ada.listed()
     assert (ada.resolve(f"{copy} --dismiss").returncode, listed["copies"]) == (1, 2)
-    assert ada.clear({"hold": hold, "amount": 40, "step": "P01"}) == ["posted_before"]
+    assert ada.clear(shipment(hold, 40)) == ["posted_before"]
     assert [ada.resolve(f"{it} --new").returncode for it in (listed["key"], copy)] == [0, 0]
     assert (ada.listed(), ada.books()[0]) == ([], 95)
 
@@ -297,7 +300,9 @@ def test_an_edge_that_has_only_a_cards_new_id_heeds_a_dismissal_under_its_old_on
     elif linker == "an edge":
         assert post(curl, "cards", {"number": number, "account": alone.account})["outcome"] == "ok"
     card = curl.call("POST", "/v1/card-lookups", {"number": number}).body["card"]
-    assert (send_row_by_card(curl, card, row), all_listed(cluster), clear(cluster, line)[0], alone.books()) == ("resolved", [], 0, (0, 0))
+    assert send_row_by_card(curl, card, row) == "id_conflict"
+    expect_dismissed_on_its_card(alone, row, line)
+    assert (send_row_by_card(curl, card, row), all_listed(cluster)) == ("resolved", [])
 
 
 def test_a_row_can_be_posted_although_its_copy_under_the_cards_old_id_is_dismissed(alone):
@@ -322,16 +327,16 @@ def test_a_row_that_was_dismissed_on_a_card_that_stays_unknown_needs_a_person_on
     assert [it.books()[0] for it in holders] == [700] + [0] * 15
 
 
-def test_a_row_that_is_listed_twice_is_not_called_resolved_while_either_is_open(alone):
+def test_a_row_that_is_listed_again_under_a_new_key_says_that_it_was_dismissed_and_is_resolved_only_once_it_is_again(alone):
     cluster = alone.cluster
     _, line, _ = unknown_cards_exception(alone, new_card_number())
     cluster.run("card change-key --card-key key")
     assert clear(cluster, line)[0] == 1
-    codes = []
-    for listed in json.loads(cluster.run("exceptions --json").stdout)["exceptions"]:
+    seen = []
+    for listed in all_listed(cluster):
         cluster.run(f"resolve {listed['key']} --dismiss")
-        codes.append(cluster.run(f"clear {line}", check=False).returncode)
-    assert codes == [1, 0]
+        seen.append((listed["dismissed_before"], clear(cluster, line)[0], [it["dismissed_before"] for it in all_listed(cluster)]))
+    assert seen == [(False, 1, [True]), (False, 0, [])]
 
 
 def test_a_row_whose_type_is_corrected_after_a_person_posted_it_is_listed_and_is_not_posted_again(ada):
@@ -342,13 +347,12 @@ def test_a_row_whose_type_is_corrected_after_a_person_posted_it_is_listed_and_is
     assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books()) == (1, (0, 0))
 
 
-def test_a_row_that_is_in_doubt_only_for_a_resolved_one_is_not_posted_beside_its_advice(ada):
-    purchase = life_cycle()
-    assert ada.send("0220", purchase, "P01", 700) == "00"
-    assert ada.clear({"hold": purchase, "amount": 50, "type": "partial"}) == ["id_conflict"]
-    assert ada.resolve(f"{ada.keys[0]} --new").returncode == 0
-    assert ada.clear(ada.row(purchase, 700)) == ["id_conflict"]
-    assert (ada.resolve(f"{ada.keys[0]} --new").returncode, ada.books(), ada.listed()) == (0, (750, 0), [])
+def test_a_row_that_is_in_doubt_only_for_a_dismissal_is_not_posted_beside_its_advice(alone):
+    row, _, key = unknown_cards_exception(alone, new_card_number())
+    alone.cluster.run(f"resolve {key} --dismiss")
+    assert alone.send("0220", row["life_cycle"], "P01", 700) == "00"
+    assert alone.clear({name: value for name, value in row.items() if name != "card"}) == ["id_conflict"]
+    assert (alone.resolve(f"{alone.keys[0]} --new").returncode, alone.books(), alone.listed()) == (0, (700, 0), [])
 
 
 @pytest.mark.parametrize("meanwhile", ["expiry", "change of key"])
@@ -360,7 +364,7 @@ def test_a_dismissal_follows_its_card_to_its_account(alone, meanwhile):
     cluster.run("archive --until-now")
     cluster.run(f"card link --account {alone.account} --card-key key", input=number)
     if meanwhile == "expiry":
-        assert clear(cluster, line)[0] == 0
+        assert clear(cluster, line)[0] == 1
     expect_dismissed_on_its_card(alone, row, line)
 
 
@@ -390,12 +394,12 @@ def test_a_cards_account_takes_its_dismissals_without_the_archive(alone, linker)
 def test_a_row_that_was_dismissed_with_its_card_is_not_posted_from_a_longer_file_after_an_expiry(alone):
     cluster, number = alone.cluster, new_card_number()
     cluster.run("card new-key key")
-    refund = {"card": number, "hold": life_cycle(), "amount": 100, "type": "refund"}
+    refund = shipment(alone.plain("/pending-refunds", 100), 100, card=number, type="refund")
     assert clear(cluster, f"{write(cluster.folder / 'day.csv', [refund])} --card-key key")[0] == 1
     [listed] = json.loads(cluster.run("exceptions --json").stdout)["exceptions"]
     assert (alone.resolve(f"{listed['key']} --dismiss").returncode, expire_all(alone).returncode) == (0, 0)
     link_from_python(alone, number, "key")
-    sale = {"card": number, "hold": life_cycle(), "amount": 50}
+    sale = shipment(alone.plain("/holds", 50), 50, card=number)
     assert clear(cluster, f"{write(cluster.folder / 'day.csv', [refund, sale])} --card-key key")[0] == 1
     assert ([it["reason"] for it in alone.listed()], alone.books()) == (["id_conflict"], (50, 0))
 
@@ -411,13 +415,13 @@ def test_a_row_that_has_only_become_another_exception_is_not_called_applied(alon
 
 def test_a_reversal_that_finds_nothing_under_its_own_id_is_resolved(archived):
     ada, purchase = Holder(archived, currency=None), life_cycle()
-    assert send_row(ada.curl, ada.account, purchase, 100, **{"class": "reversal"}) == "no_currency"
+    assert send_row(ada.curl, ada.account, purchase, 100, **{"class": "reversal", "digest": ""}) == "no_currency"
     assert ada.curl.decide("PUT", ada.account, "/currency", {"currency": 978})["outcome"] == "ok"
     assert (ada.resolve(f"{ada.listed()[0]['key']} --purchase {purchase} --step P01").returncode, ada.listed()) == (0, [])
 
 
 def test_a_row_that_differs_only_in_naming_another_currency_is_listed(ada):
-    row = {"hold": ada.plain("/holds", 700), "amount": 700, "step": "P01"}
+    row = shipment(ada.plain("/holds", 700), 700)
     assert (ada.clear(row), ada.clear(row | {"currency": 840})) == (["matched"], ["id_conflict"])
     assert [it["key"] for it in ada.listed()] == ada.keys
 

@@ -141,7 +141,7 @@ def test_a_gateway_cannot_look_up_the_events_that_it_may_not_send(tmp_path):
     with Cluster(tmp_path, crash_after=5000, options="--archive") as cluster:
         issuer, (gateway, _) = Curl(cluster.http), callers(cluster, secure_edge(cluster, "edge-1", "issuer"), "gateway")
         card = issuer.open(10_000)
-        for event, status in ({"class": "row"}, 403), ({"refund": True}, 403), ({}, 200):
+        for event, status in ({"class": "row", "digest": "74"}, 403), ({"refund": True}, 403), ({}, 200):
             id, body = life_cycle(), {"step": "P01", "class": "advice", "amount": 7, "currency": 978} | event
             assert issuer.call("POST", f"/v1/accounts/{card}/purchases/{id}/events", body).body["outcome"] == "ok"
             assert gateway.call("GET", f"/v1/accounts/{card}/authorizations/{id}").status == status

@@ -173,10 +173,7 @@ fn call(
             client.set_currency(account, id, currency)
         }
         "close_account" => client.close_account(account, id),
-        "link_card" => {
-            let ids = arguments.extract::<Vec<u128>>()?.into_iter().map(CardId).collect();
-            client.link_card_known_as(CardId(argument!(0)), ids, id, account)
-        }
+        "link_card" => client.link_card(CardId(argument!(0)), id, account),
         "block_card" => client.block_card(CardId(argument!(0)), id),
         "unblock_card" => client.unblock_card(CardId(argument!(0)), id),
         "read_card" => client.read_card(CardId(argument!(0))),

@@ -17,7 +17,7 @@ use crate::bulk::{
     CardCheck, Columns, Line, LongAccounts, Observer, Pass, ROUNDED, Records, Sender, Settled, Source,
     is_longest_number,
 };
-use crate::exceptions::{UnknownCards, finish_links};
+use crate::exceptions::UnknownCards;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 const BATCH_ROWS: usize = 16_384;
@@ -216,9 +216,6 @@ impl<'a, O: Observer> CardFile<'a, O> {
         for &(.., is_new) in &linked {
             *if is_new { &mut self.tally.linked } else { &mut self.tally.done_before } += 1;
         }
-        let cards =
-            linked.iter().flat_map(|&(it, card, _)| self.key.card_ids(it.number).map(move |id| (id, card)));
-        finish_links(&mut self.sender, cards)?;
         // Whoever has a newer key may have found these cards unknown, and linked them too.
         ensure!(
             until_answered(|| wait_for(self.key.fit(self.sender.client())))

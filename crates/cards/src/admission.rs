@@ -1,4 +1,4 @@
-//! Whether an event may join a record: Rules 1 and 5, and what is left to a person.
+//! Whether an event may join a record: Rules 1, 5 and 10, and what is left to a person.
 
 use types::planted::Bug;
 use types::{Event, EventClass, Fact, Outcome, Plain, Step};
@@ -41,7 +41,9 @@ impl Record {
                 Admission::Refused(Outcome::ID_CONFLICT)
             };
         }
+        let is_vague = event.lacks_step_or_reference() || sent.former_digest != 0;
         let refusals = [
+            (self.demands_references() && is_vague && !Bug::TakeVagueRow.is_planted(), Outcome::INVALID),
             (self.is_anothers(event) || self.mixes_up_a_step(event), Outcome::ID_CONFLICT),
             (self.may_repeat_a_row(sent), Outcome::ID_CONFLICT),
             (

@@ -1,8 +1,9 @@
-//! Rows without a step, which may be copies or corrections of other rows.
+//! Rows that earlier releases have taken without a step or without a reference, of which another row may be a copy or a correction.
 //!
-//! Such a row is posted beside another only if something shows the two to be different payments: each has a reference of its own, or
+//! A row is posted beside such a one only if something shows the two to be different payments: each has a reference of its own, or
 //! one file has both. Their amounts and types show nothing, as a correction changes those. Whatever is in doubt is left to a person.
 
+use types::planted::Bug;
 use types::{Event, EventClass, Fact, Part, Plain, RowName, Step};
 
 use crate::Record;
@@ -20,9 +21,15 @@ impl Record {
     /// Whether a row that is no repeat may be a payment that the record has.
     pub fn doubts(&self, sent: &Fact) -> bool {
         let may_be = |earlier: &Fact| {
-            (sent.is_named_row() || earlier.is_named_row()) && may_be_one_payment(&sent.event, &earlier.event)
+            (sent.is_named_row() || earlier.is_named_row() || self.is_vague(&earlier.event))
+                && may_be_one_payment(&sent.event, &earlier.event)
         };
         self.is_checked() && sent.event.class == EventClass::Row && self.row_facts().any(may_be)
+    }
+
+    /// Whether a stored row casts doubt although it has no name. Otherwise its file would be posted again once it has gained a column.
+    pub fn is_vague(&self, stored: &Event) -> bool {
+        self.demands_references() && stored.lacks_step_or_reference() && !Bug::TrustVagueRow.is_planted()
     }
 
     /// The rule for two rows that both have the digests of the earlier rules: whether this may be an earlier one of its amount, from a

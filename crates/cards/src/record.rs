@@ -28,6 +28,11 @@ impl Record {
         self.rules >= RulesVersion::CHECKED
     }
 
+    /// Whether it goes by rules 10 or later.
+    pub(crate) fn demands_references(&self) -> bool {
+        self.rules >= RulesVersion::RELEASE_0_5
+    }
+
     /// Its facts.
     pub fn facts(&self) -> &Facts {
         &self.facts
@@ -44,6 +49,11 @@ impl Record {
     /// See [`Facts::is_refund`].
     pub fn is_refund(&self) -> Option<bool> {
         self.facts.is_refund()
+    }
+
+    /// Whether nothing has been decided about its purchase.
+    pub fn is_empty(&self) -> bool {
+        self.facts == Facts::default()
     }
 
     /// What a step stands at (Rule 2).

@@ -15,6 +15,9 @@ pub fn why_invalid(request: &Request<'_>) -> String {
         (Kind::EVENT, _) if request.id.if_given().is_none() => {
             "an ID that begins with 48 zero bits names no purchase".into()
         }
+        _ if Event::parse(&request).is_some_and(|it| it.lacks_step_or_reference()) => {
+            "a row needs a step, and its acquirer reference number as its `digest`".into()
+        }
         _ if request.is_valid_under(RulesVersion::CURRENT) => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()
         }

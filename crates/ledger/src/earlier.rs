@@ -44,6 +44,11 @@ impl Earlier {
         Self { is_reversed, original, approval, whole, day, leaving, is_new: all.is_empty() }
     }
 
+    /// Whether `all` have a [lost part](Kind::is_lost_part).
+    pub fn has_lost_part(all: &[StoredResponse]) -> bool {
+        all.iter().any(|it| it.kind.is_lost_part(it.outcome, it.detail.unwrap_or_default().day.0))
+    }
+
     pub fn archived(late: &Late) -> Self {
         let &Late { is_reversed, approval, cap_day, leaving, .. } = late;
         Self {

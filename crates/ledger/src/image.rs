@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use types::{Budgets, Digest, Epoch, Lineage, Point, Scope};
 
 use crate::Damage;
+use crate::fence::Fence;
 
 /// One step of a snapshot.
 #[derive(Debug)]
@@ -97,6 +98,8 @@ pub struct Totals {
     /// How much earlier that was on the first of the shards that a restore has merged. It is 0 before version 16.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub upgrade_span_millis: u64,
+    #[serde(default, skip_serializing_if = "Fence::is_default")]
+    pub fence: Fence,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -114,6 +117,7 @@ impl Totals {
             upgraded_millis,
             effort_spent,
             upgrade_span_millis,
+            fence,
         } = *self;
         let totals =
             [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
@@ -122,6 +126,8 @@ impl Totals {
             .then(totals.map(u64::to_le_bytes).as_flattened())
             .then(sums.map(u64::to_le_bytes).as_flattened());
         let digest = if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) };
+        let fence_bytes = fence.to_words().map(u64::to_le_bytes);
+        let digest = if fence.is_default() { digest } else { digest.then(fence_bytes.as_flattened()) };
         if upgrade_span_millis == 0 { digest } else { digest.then(&upgrade_span_millis.to_le_bytes()) }
     }
 }

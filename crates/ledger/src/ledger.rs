@@ -129,6 +129,7 @@ impl Ledger {
         state.upgraded_millis = image.totals.upgraded_millis;
         *state.effort_spent = image.totals.effort_spent;
         state.upgrade_span_millis = image.totals.upgrade_span_millis;
+        *state.fence = image.totals.fence;
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -659,6 +660,7 @@ impl Ledger {
             upgraded_millis: self.state.upgraded_millis,
             effort_spent: *self.state.effort_spent,
             upgrade_span_millis: self.state.upgrade_span_millis,
+            fence: *self.state.fence,
         }
     }
 }

@@ -19,6 +19,7 @@ mod batch;
 mod builder;
 mod decisions;
 mod earlier;
+mod fence;
 mod hashing;
 mod idempotency;
 mod image;

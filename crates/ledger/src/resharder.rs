@@ -15,6 +15,7 @@ use types::{
 };
 
 use crate::accounts::Account;
+use crate::fence::Fence;
 use crate::idempotency::{Detail, StoredResponse};
 use crate::rules::State;
 use crate::{Image, LABEL_BYTES, Ledger, Memory, OutOfMemory};
@@ -53,7 +54,8 @@ impl Resharder {
         start: Point,
         time: UnixTime,
     ) -> Result<Self, OutOfMemory> {
-        let image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
+        let mut image = Image { applied: start, applied_epoch: Epoch(0), ..Image::empty() };
+        image.totals.fence = Fence::NEEDLESS;
         Ok(Self {
             ledger: Ledger::at(&image, shard, settings, hash_key, memory)?,
             time,
@@ -81,6 +83,7 @@ impl Resharder {
         new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
         new.upgrade_span_millis =
             new.upgraded_millis - upgrades.into_iter().filter(|&it| it > 0).min().unwrap_or(0);
+        *new.fence = new.fence.merged_with(old.fence());
         new.accounts.expect_from(&old.accounts, wanted);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
@@ -91,7 +94,7 @@ impl Resharder {
             add_account(new, bare, &annex).ok_or(Misfit::Accounts)?;
         }
         for it in old.resolutions.iter() {
-            let is_due = if it.is_for_all() { !new.resolutions.has(it) } else { wanted(it.account) };
+            let is_due = if it.is_for_all(new.rules) { !new.resolutions.has(it) } else { wanted(it.account) };
             if is_due {
                 new.resolutions.add(*it);
             }
@@ -123,6 +126,14 @@ impl Resharder {
     #[must_use]
     pub fn with_origin(mut self, cluster: ClusterId) -> Self {
         self.ledger.set_origin(Origin { cluster, slot: self.ledger.applied().slot, settled: self.settled });
+        self
+    }
+
+    /// Has the new shard wait for the archive's earlier choices if an old one lacked them, once every old shard has been taken.
+    #[must_use]
+    pub fn awaiting_archive(mut self) -> Self {
+        let fence = &mut self.ledger.state.fence;
+        **fence = fence.waiting_through(self.time.millis());
         self
     }
 

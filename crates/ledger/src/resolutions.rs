@@ -5,7 +5,7 @@
 
 use std::num::Wrapping;
 
-use types::{AccountId, Choice, Currency, Event, Malformed, Reader, RequestId};
+use types::{AccountId, Choice, Currency, Event, Malformed, Reader, RequestId, RulesVersion};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::image::{STEP_BYTES, Sum};
@@ -34,9 +34,9 @@ impl Resolved {
     /// Each shard keeps the dismissals of unknown cards under this number. An account that has it only shares its cards' dismissals too.
     pub const ALL: AccountId = AccountId(u64::MAX);
 
-    /// Whether it belongs on every shard.
-    pub fn is_for_all(&self) -> bool {
-        self.account == Self::ALL && self.card != 0 && self.note == 0
+    /// Whether it belongs on every shard. Before rules 10, that of an exception with a note does not.
+    pub fn is_for_all(&self, rules: RulesVersion) -> bool {
+        self.account == Self::ALL && self.card != 0 && (self.note == 0 || rules >= RulesVersion::RELEASE_0_5)
     }
 
     /// Appends `account u64 | purchase u128 | event | currency u16, or 0 | note u64 | card u64 | choice`.
@@ -108,7 +108,7 @@ impl Resolutions {
         (self.all.len() as u64).wrapping_mul(RESOLUTION_BYTES)
     }
 
-    /// Whether it has any of this account. An unknown card has its dismissals under its key.
+    /// Whether it has any of this account. Release 0.4 kept an unknown card's dismissals under its key too.
     pub fn has_any(&self, account: AccountId) -> bool {
         self.of_account(account).next().is_some()
     }
@@ -154,10 +154,10 @@ impl Resolutions {
         self.all.push(Some(resolved));
     }
 
-    /// Keeps only those of the accounts that are `own`, and those for all. This cannot be undone.
-    pub fn narrow(&mut self, is_own: impl Fn(AccountId) -> bool) {
+    /// Keeps only those that are `wanted`. This cannot be undone.
+    pub fn narrow(&mut self, wanted: impl Fn(&Resolved) -> bool) {
         let Self { all, mut snapshot, .. } = std::mem::replace(self, Self::new());
-        all.iter().flatten().filter(|it| is_own(it.account) || it.is_for_all()).for_each(|it| self.add(*it));
+        all.iter().flatten().filter(|it| wanted(it)).for_each(|it| self.add(*it));
         if !snapshot.owed.is_empty() {
             snapshot.before_split.get_or_insert(all);
         }

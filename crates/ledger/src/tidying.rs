@@ -72,7 +72,8 @@ impl State {
         }
         self.accounts.narrow(scope.buckets);
         self.profiles.narrow(&scope);
-        self.resolutions.narrow(|account| self.accounts.is_own(self.accounts.key(account)));
+        self.resolutions
+            .narrow(|it| self.accounts.is_own(self.accounts.key(it.account)) || it.is_for_all(self.rules));
         self.scope = Some(scope);
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);
     }

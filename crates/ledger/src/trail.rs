@@ -284,7 +284,8 @@ impl Trail {
     /// The record of a resolution's command that has moved no money. It has the choice that stands, or else the one that was declined.
     fn resolution(&self, request: Request, answer: &Answer) -> Option<Change> {
         let (request, usual) = self.annotated(request, answer).expect("it was decided");
-        let has_no_account = |mode| mode == ResolvingMode::KeepForAll;
+        let has_no_account =
+            |mode: ResolvingMode| mode == ResolvingMode::KeepForAll || mode.is_about_the_fence();
         let only_tells = |mode| matches!(mode, ResolvingMode::Read | ResolvingMode::List);
         let wished = Resolving::parse(&request)
             .filter(|it| !only_tells(it.mode) && !has_no_account(it.mode))?

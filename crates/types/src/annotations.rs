@@ -62,8 +62,8 @@ pub struct Annotations<'a> {
     pub is_retry_only: bool,
     /// Whether a card network's message was marked as a repeat. Nothing heeds it, but an earlier release wrote it to the feed.
     pub is_repeat: bool,
-    /// Whether a posting stands for the clearing row of a hold from before the upgrade, which has no record that could take the row.
-    /// The feed does not have this.
+    /// Whether it is the clearing row of a hold. An event is then refused unless its account has had that hold. A posting stands for
+    /// the row of a hold from before the upgrade, which has no record that could take the row. The feed does not have this.
     pub is_row: bool,
     /// Whether a person has seen that nothing has posted that row, so that its hold need not be open and uncaptured. Nor has the feed this.
     pub is_vouched: bool,

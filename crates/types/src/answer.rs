@@ -120,6 +120,8 @@ named_codes! {
     UNREADABLE = 88, "unreadable";
     /// A person has dismissed this event, or applied it to another purchase or step.
     RESOLVED = 89, "resolved";
+    /// A row says that it clears a hold, and the account has had none with its ID.
+    NO_SUCH_HOLD = 92, "no_such_hold";
 }
 
 impl Outcome {

@@ -8,12 +8,6 @@ use crate::{AccountId, Kind, Request, RequestId};
 pub struct CardId(pub u128);
 
 impl CardId {
-    /// A read of the card, whose answer has a balance of 1 if an event was dismissed while the card was unknown. It has 0 before rules 9.
-    pub fn ask_for_dismissals(self, buffer: &mut [u8; 8]) -> Request<'_> {
-        *buffer = self.check().to_le_bytes();
-        Request { kind: Kind::READ_CARD, id: RequestId(0), account: self.key(), amount: 1, payload: buffer }
-    }
-
     /// The low half, which is also the `account` of the card's changes in the feed.
     pub fn key(self) -> AccountId {
         AccountId(self.0 as u64)

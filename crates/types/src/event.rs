@@ -23,8 +23,8 @@ impl Step {
     pub const A01: Self = Self(1);
     /// The first presentment.
     pub const P01: Self = Self(PRESENTMENTS + 1);
-    /// That of a row which names a plain hold, and which only its [digest](Part) tells from the hold's other rows. It is written
-    /// `P00`, but is not parsed.
+    /// That of a row which an earlier release has taken without a step, so that only its [digest](Part) tells it from its hold's other
+    /// rows. It is written `P00`, but is not parsed.
     pub const UNNUMBERED: Self = Self(PRESENTMENTS);
 
     /// `None` unless the number is from 1 to 99.
@@ -131,7 +131,7 @@ pub struct Event {
     pub is_final: bool,
     /// Whether less than this request's amount will do.
     pub up_to: bool,
-    /// Stands for whatever else a repeat must repeat. A reversal has 0.
+    /// Stands for whatever else a repeat must repeat, which for a row is its reference. A reversal has 0.
     pub digest: u64,
 }
 
@@ -213,7 +213,7 @@ impl Event {
     pub fn is_exception(&self, outcome: Outcome) -> bool {
         let is_for_good = (Outcome::OTHER_CURRENCY..=Outcome::OUT_OF_RANGE).contains(&outcome);
         is_for_good
-            || outcome == Outcome::ID_CONFLICT
+            || matches!(outcome, Outcome::ID_CONFLICT | Outcome::NO_SUCH_HOLD)
             || (outcome == Outcome::NO_CURRENCY && self.class != EventClass::Request)
     }
 

@@ -150,7 +150,8 @@ pub struct Resolution {
 impl Resolution {
     /// The request that carries it, whose payload is kept in `buffer`.
     ///
-    /// With no `account`, the ledger keeps it for good, under its key. With one, it is only a copy in the feed of that account's shard.
+    /// With no `account`, the ledger keeps it for good, under its key. With one, it is only a copy in the feed of that account's shard,
+    /// which the rules before 9 take.
     pub fn request<'a>(
         &self,
         account: Option<AccountId>,

@@ -205,6 +205,12 @@ impl Kind {
             }
     }
 
+    /// Whether it is such a partial reversal from before rules 9. It cannot count, since no payment shows which rules have decided it.
+    /// So from rules 10 on, a new debit that meets one is declined.
+    pub fn is_lost_part(self, outcome: Outcome, cap_day: u64) -> bool {
+        (self, outcome, cap_day) == (Self::REVERSE_PART, Outcome::UNKNOWN_ACCOUNT, 0)
+    }
+
     /// Whether the `ok` to this reversal names what it gave back. An `authorize`'s own answer names no amount, and neither does that
     /// to its reversal in full.
     pub fn names_amount_given_back(self, original: Option<Self>) -> bool {

@@ -19,7 +19,7 @@ pub struct Late {
     pub complete_before_millis: u64,
     /// The branch of the account's shard that the archive has read, and how far.
     pub branch: Branch,
-    /// Whether it has a reversal in full, with whatever outcome.
+    /// Whether it has a reversal in full, with whatever outcome, or a new debit meets a [lost part](Kind::is_lost_part).
     pub is_reversed: bool,
     /// The plain request that a reversal would undo, if that was approved or is an `authorize` beside events.
     pub approval: Option<Approval>,
@@ -236,7 +236,7 @@ impl<'a> LateStep<'a> {
         Self::Send(Late {
             complete_before_millis: complete_before.millis(),
             branch,
-            is_reversed: own.reversal().is_some(),
+            is_reversed: own.reversal().is_some() || (request.kind.is_debit() && own.has_lost_part()),
             approval: own.approval(),
             cap_day: own.original().map_or(0, |it| it.cap_day),
             leaving: own.leaving().filter(|_| request.kind.is_debit()).unwrap_or(0),
@@ -278,6 +278,10 @@ impl<'a> Own<'a> {
         let decisions =
             Vec::from_iter(self.plain().map(|it| (first_attempt(it), has_same_terms(it, request))));
         Ok(FirstAttempt::find(request.kind, &decisions)?.and_then(|index| self.plain().nth(index)))
+    }
+
+    fn has_lost_part(&self) -> bool {
+        self.0.iter().any(|it| it.kind.is_lost_part(it.outcome, it.cap_day))
     }
 
     fn leaving(&self) -> Option<u64> {

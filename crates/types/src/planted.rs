@@ -180,6 +180,20 @@ pub enum Bug {
     ForgetMovedReference,
     /// Purchases, Rule 9: a person can have a reference posted again.
     PersonOverrulesReference,
+    /// Purchases, Rule 10: a new row needs no step and no reference.
+    TakeVagueRow,
+    /// Purchases, Rule 10: a stored row without a reference casts no doubt on a new one.
+    TrustVagueRow,
+    /// Purchases, Rule 11: an account does not heed what was dismissed on an unknown card.
+    DismissalStaysWithCard,
+    /// Purchases, Rule 12: a restored shard takes events before it has the earlier choices.
+    SkipTheWait,
+    /// Purchases, Rule 12: a shard takes the events of purchases whose earlier choices have expired.
+    SkipTheFloor,
+    /// Purchases, Rule 13: a row is posted on an account that has not had its hold.
+    ClearAnyHold,
+    /// Purchases, Rule 13: a person can give a row a purchase that has no record.
+    ResolveIntoNothing,
     /// Rule 13: a router reports a refusal although an earlier attempt went unanswered.
     RefuseAfterLostAttempt,
     /// Rule 13: a replica takes requests under a session that it has given up.

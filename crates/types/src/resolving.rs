@@ -17,12 +17,23 @@ pub enum ResolvingMode {
     Vouch,
     /// Only keep a choice that has been carried out under earlier rules.
     Keep,
-    /// Only tell which choice stands, if any.
+    /// Only tell which choice stands, if any. From rules 10 on, the event's dismissal on any card counts.
     Read,
     /// Only tell one of the account's choices. The key is its number, from 0 on. See [`Resolving::in_listing`].
     List,
     /// Only keep the dismissal of an unknown card's event, for every account of the shard. Any of them may have that card.
     KeepForAll,
+    /// Only tell whether the shard has been given the choices of release 0.3. See [`Resolving::is_bound`].
+    AskIfBound,
+    /// Only tell the shard that it has been. The key is the Unix millisecond from which the archive had them, or 0 if it had all.
+    EndBinding,
+}
+
+impl ResolvingMode {
+    /// Whether it is about the whole shard, and about no exception.
+    pub fn is_about_the_fence(self) -> bool {
+        matches!(self, Self::AskIfBound | Self::EndBinding)
+    }
 }
 
 /// `mode u8 | knows of a conflict u8 | resolution | purchase u128 | event | note's digest u64 | card's digest u64 | own record | remedy's record`. A record is 0, or 1 and a [`Late`].
@@ -73,14 +84,24 @@ impl Resolving {
         }
     }
 
-    /// The command that asks an account, or an unknown card's key, for the choice with this `number`.
+    /// The command that asks an account for the choice with this `number`.
     pub fn list(number: u64) -> Self {
-        let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
-        let resolution = Resolution { key: ExceptionKey(number), choice: Choice::Dismiss };
-        Self::new(ResolvingMode::List, resolution, RequestId(0), &any)
+        Self::without_exception(ResolvingMode::List, number)
     }
 
-    /// Reads the answer to that: `currency u16, or 0 | command`, or nothing if there is no such choice. With that currency, the
+    /// A command in a `mode` that needs at most a `number`, which stands in the place of the key.
+    pub fn without_exception(mode: ResolvingMode, number: u64) -> Self {
+        let any = Exception::new(Event::new(Step::P01, EventClass::Row, 0), Outcome::UNKNOWN);
+        let resolution = Resolution { key: ExceptionKey(number), choice: Choice::Dismiss };
+        Self::new(mode, resolution, RequestId(0), &any)
+    }
+
+    /// Reads the answer to [`ResolvingMode::AskIfBound`], which is one byte.
+    pub fn is_bound(payload: &[u8]) -> bool {
+        payload == [1]
+    }
+
+    /// Reads the answer to a [listing](Self::list): `currency u16, or 0 | command`, or nothing if there is no such choice. With that currency, the
     /// command has another account keep the same choice.
     pub fn in_listing(payload: &[u8]) -> Option<(Option<Currency>, Self)> {
         let reader = &mut Reader::new(payload);
@@ -119,7 +140,7 @@ impl Resolving {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        use ResolvingMode::{Apply, Keep, KeepForAll, List, Read, Vouch};
+        use ResolvingMode::{Apply, AskIfBound, EndBinding, Keep, KeepForAll, List, Read, Vouch};
         const WRONG: Malformed = Malformed("a resolution's command makes no sense");
         let record = |reader: &mut Reader| match reader.u8()? {
             0 => Ok(None),
@@ -127,7 +148,7 @@ impl Resolving {
             _ => Err(WRONG),
         };
         Ok(Self {
-            mode: *[Apply, Vouch, Keep, Read, List, KeepForAll]
+            mode: *[Apply, Vouch, Keep, Read, List, KeepForAll, AskIfBound, EndBinding]
                 .get(usize::from(reader.u8()?))
                 .ok_or(WRONG)?,
             knows_conflict: *[false, true].get(usize::from(reader.u8()?)).ok_or(WRONG)?,

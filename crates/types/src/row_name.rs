@@ -1,10 +1,11 @@
-//! How a clearing row that has no step is told from the other rows of its hold.
+//! How a clearing row that has no step is told from the other rows of its hold. From rules 10 on, every new row has a step and a
+//! reference, but stored rows keep their digests.
 //!
-//! From rules 9 on, its digest has its *name*, a mark that says which kind of name that is, and what tells the row from others of that
+//! Under rules 9, its digest has its *name*, a mark that says which kind of name that is, and what tells the row from others of that
 //! name. So the event alone shows all this: in an exception, in a resolution, and under a step that a person has given it.
 //!
-//! A row also brings its *former digest*, which is the one that it has under the earlier rules. So a row that those have posted, or that
-//! a person has resolved under them, is still known.
+//! Such a row also brings its *former digest*, which is the one that it has under the rules before those. So a row that those have
+//! posted, or that a person has resolved under them, is still known.
 
 use crate::{AccountId, Event, EventClass, Fact, Part, Request, RequestId, Step};
 
@@ -104,6 +105,11 @@ impl Event {
             _ if self.step == Step::UNNUMBERED && !self.has_a_name() => RowName::None,
             _ => RowName::of_reference(self.digest),
         }
+    }
+
+    /// Whether it is a row that has no step, or shows no reference.
+    pub fn lacks_step_or_reference(&self) -> bool {
+        self.class == EventClass::Row && (self.step == Step::UNNUMBERED || self.row_name() == RowName::None)
     }
 
     /// Whether it is a row whose digest was made from a name.

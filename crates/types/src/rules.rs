@@ -23,6 +23,7 @@ impl RulesVersion {
     fn has_reason(self, reason: Outcome) -> bool {
         let since = match reason.0 {
             0..=27 | 64..=71 | 74 | 80..=88 | 90 | 91 => Self::FIRST,
+            92 => Self::RELEASE_0_5,
             _ => return false,
         };
         self >= since
@@ -70,7 +71,8 @@ impl<'a> Request<'a> {
             // A copy on an account's shard is what an earlier release's `resolve` sends before it posts without that shard's checks.
             Kind::RESOLVE => Resolution::parse(&self)
                 .is_some_and(|it| rules < RulesVersion::CHECKED || it.key.0 == self.account.0),
-            Kind::RESOLVE_EVENT => Resolving::parse(&self).is_some(),
+            Kind::RESOLVE_EVENT => Resolving::parse(&self)
+                .is_some_and(|it| rules >= RulesVersion::RELEASE_0_5 || !it.mode.is_about_the_fence()),
             Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
                 amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
             }),

@@ -6,7 +6,7 @@ use admin::bulk::Line;
 use admin::doctor::Link;
 use admin::import::Rows;
 use client::feed::FeedPosition;
-use types::{AccountId, Request, RulesVersion, UnixTime, Version};
+use types::{AccountId, Request, RulesVersion, UnixTime};
 
 pub fn accounts(input: &[u8]) {
     let Ok(mut rows) = Rows::new(input) else { return };
@@ -24,14 +24,9 @@ pub fn accounts(input: &[u8]) {
 pub fn clearing_file(input: &[u8]) {
     let Ok(mut rows) = admin::clear::Rows::new(input, UnixTime(1_830_297_599_000_000_000)) else { return };
     while let Ok(Some((_, row))) = rows.read() {
-        // A row has no tag until the upgrade from release 0.3 is finalized.
-        for (tag, rules) in [
-            (Some(1), RulesVersion::CURRENT),
-            (None, RulesVersion::CURRENT),
-            (None, Version::PREVIOUS.rules()),
-        ] {
-            assert!(row.iter().all(|row| row.order(AccountId(1), tag).request().is_valid_under(rules)));
-        }
+        assert!(
+            row.iter().all(|row| row.order(AccountId(1), 1).request().is_valid_under(RulesVersion::CURRENT))
+        );
     }
 }
 

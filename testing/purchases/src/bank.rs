@@ -1,10 +1,11 @@
 //! A real ledger with one account, and its feed. Every step can be taken back.
 
-use ledger::{Ledger, Memory};
+use ledger::{Ledger, Memory, Resharder};
 use types::feed::{Block, Change};
 use types::{
     AccountId, Annotations, Answer, Currency, Entry, Epoch, HashKey, Instruction, Kind, LateStep, Outcome,
-    Point, Position, ReplicaId, Request, RequestId, Results, Settings, ShardId, Statement, UnixTime,
+    Point, Position, ReplicaId, Request, RequestId, Results, RulesVersion, Settings, ShardId, Statement,
+    UnixTime,
 };
 
 use crate::story::EUROS;
@@ -13,6 +14,13 @@ pub const ACCOUNT: AccountId = AccountId(1);
 pub const START_MILLIS: u64 = 1_800_000_000_000;
 /// Each step takes a millisecond, and no search goes so deep that this matters.
 pub const WINDOW_MILLIS: u64 = 100_000;
+
+const HASH_KEY: HashKey = HashKey::new([1; 16]);
+
+fn settings() -> Settings {
+    let (account_memory, id_memory) = (1 << 16, 1 << 20);
+    Settings { account_memory, id_memory, retry_window_millis: WINDOW_MILLIS, ..Settings::default() }
+}
 
 /// An answer that owns its payload.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -48,6 +56,8 @@ pub struct Moment {
 
 pub struct Bank {
     pub ledger: Ledger,
+    /// Those of the next step.
+    pub rules: RulesVersion,
     pub feed: Vec<Change>,
     pub at: Moment,
     /// The account just after the last step, and its available balance.
@@ -57,15 +67,13 @@ pub struct Bank {
 
 impl Bank {
     /// The account has a currency, a limit of 0, and a daily cap that it never reaches.
-    pub fn new(balance: u64) -> Self {
-        let (account_memory, id_memory) = (1 << 16, 1 << 20);
-        let settings =
-            Settings { account_memory, id_memory, retry_window_millis: WINDOW_MILLIS, ..Settings::default() };
-        let mut ledger = Ledger::new(ShardId(0), &settings, HashKey::new([1; 16]), &Memory::default())
-            .expect("it is small");
+    pub fn new(balance: u64, rules: RulesVersion) -> Self {
+        let mut ledger =
+            Ledger::new(ShardId(0), &settings(), HASH_KEY, &Memory::default()).expect("it is small");
         ledger.leave_trails();
         let at = Moment { point: Point::default(), now_millis: START_MILLIS, feed_length: 0 };
-        let mut bank = Self { ledger, feed: Vec::new(), at, statement: Statement::default(), available: 0 };
+        let mut bank =
+            Self { ledger, rules, feed: Vec::new(), at, statement: Statement::default(), available: 0 };
         let mut commands = Vec::new();
         Request {
             kind: Kind::OPEN,
@@ -79,6 +87,21 @@ impl Bank {
         bank.instruct(currency, 1, &mut commands);
         bank.instruct(Instruction::SetDailyCap { cap: Some(1_000), day_starts: 0 }, 2, &mut commands);
         bank.apply(commands);
+        bank.ledger.keep();
+        bank
+    }
+
+    /// The bank that a backup of this one is restored as, beside its archive.
+    pub fn restored(mut self) -> Self {
+        self.ledger.keep();
+        let time = UnixTime(self.at.now_millis * 1_000_000);
+        let resharder =
+            Resharder::new(ShardId(0), &settings(), HASH_KEY, &Memory::default(), self.at.point, time);
+        let mut resharder = resharder.expect("it is small");
+        resharder.take_from(self.ledger, |_| true).expect("it has the same budgets");
+        let mut bank = Self { ledger: resharder.awaiting_archive().finish(), ..self };
+        bank.ledger.leave_trails();
+        bank.pass(0);
         bank.ledger.keep();
         bank
     }
@@ -159,7 +182,14 @@ impl Bank {
         let (mut body, mut replies, now_millis) = (Vec::new(), Vec::<Reply>::new(), self.at.now_millis + 1);
         Entry::push_frame(&mut body, ReplicaId(0), &commands);
         let Point { slot, digest } = self.at.point;
-        let entry = Entry::new(digest, Epoch(1), slot.next(), UnixTime(now_millis * 1_000_000), body.into());
+        let entry = Entry::under(
+            self.rules,
+            digest,
+            Epoch(1),
+            slot.next(),
+            UnixTime(now_millis * 1_000_000),
+            body.into(),
+        );
         self.ledger.apply_speculatively(&entry, |sequencer, bytes| {
             let mut results = Results::new(Position::new(slot.next(), ShardId(0), sequencer, 0), bytes);
             replies.extend(std::iter::from_fn(|| results.take().ok()).map(Reply::from));

@@ -15,7 +15,9 @@ mod search;
 mod stories;
 mod story;
 mod suite;
+mod versions;
 
 pub use resolutions::search_resolutions;
 pub use story::Story;
 pub use suite::{Removal, Totals, run, suites};
+pub use versions::search_versions;

@@ -3,7 +3,7 @@
 use std::process::ExitCode;
 
 use clap::Parser;
-use clockwork_purchases::{Story, run, search_resolutions, suites};
+use clockwork_purchases::{Story, run, search_resolutions, search_versions, suites};
 
 /// Tries every order, loss and repeat of a purchase's messages on the real ledger.
 #[derive(Parser)]
@@ -39,13 +39,10 @@ fn main() -> ExitCode {
         totals.breaches.iter().min_by_key(|breach| breach.len()).inspect(|breach| println!("    {breach}"));
         is_right &= wrong == 0;
     }
-    let totals = search_resolutions();
-    println!(
-        "resolutions: {} states, {} steps, {} wrong",
-        totals.states,
-        totals.steps,
-        totals.breaches.len()
-    );
-    totals.breaches.iter().for_each(|breach| println!("    {breach}"));
-    if is_right && totals.breaches.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+    for (name, totals) in [("resolutions", search_resolutions()), ("versions of rows", search_versions())] {
+        println!("{name}: {} states, {} steps, {} wrong", totals.states, totals.steps, totals.breaches.len());
+        totals.breaches.iter().for_each(|breach| println!("    {breach}"));
+        is_right &= totals.breaches.is_empty();
+    }
+    if is_right { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 
 use types::{
     Annotations, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Instruction, Kind, LateStep,
-    Outcome, Request, RequestId, Requests, Resolution, Resolving, ResolvingMode, Step, UnixTime,
+    Outcome, Request, RequestId, Requests, Resolution, Resolving, ResolvingMode, RulesVersion, Step,
+    UnixTime,
 };
 
 use crate::Totals;
@@ -59,16 +60,16 @@ struct World {
     is_posting_forgotten: bool,
 }
 
-fn id(number: u128) -> RequestId {
+pub(crate) fn id(number: u128) -> RequestId {
     RequestId::new(START_MILLIS, number << 40)
 }
 
-fn step(number: u8) -> Step {
+pub(crate) fn step(number: u8) -> Step {
     Step::presentment(number).expect("it is below 100")
 }
 
 fn row(step: Step, amount: i64, is_final: bool) -> Event {
-    Event { is_final, digest: amount.cast_unsigned(), ..Event::new(step, EventClass::Row, amount) }
+    Event { is_final, ..Event::new(step, EventClass::Row, amount).digesting(&amount.to_string()) }
 }
 
 fn message(request: Request, has_currency: bool) -> Message {
@@ -105,7 +106,13 @@ fn disputes() -> Vec<Dispute> {
         },
         Dispute {
             name: "two rows of one step",
-            first: vec![event(Event::new(Step::A01, EventClass::Request, 100))],
+            first: vec![
+                event(Event::new(Step::A01, EventClass::Request, 100)),
+                message(
+                    Event::new(Step::A01, EventClass::Request, 10).request(ACCOUNT, id(9), &mut [0; _]),
+                    true,
+                ),
+            ],
             row: row(step(1), PAYMENT, true),
             others: vec![event(row(step(1), 40, true)), event(row(step(2), 20, false))],
             choices: [&usual[..], &[Choice::Purchase(id(9), step(1))]].concat(),
@@ -119,7 +126,7 @@ pub fn search_resolutions() -> Totals {
     for dispute in &disputes() {
         let mut search = Search {
             dispute,
-            bank: Bank::new(OPENING.cast_unsigned()),
+            bank: Bank::new(OPENING.cast_unsigned(), RulesVersion::CURRENT),
             seen: BTreeSet::new(),
             path: Vec::new(),
             steps: 0,
@@ -291,6 +298,6 @@ impl Search<'_> {
     }
 }
 
-fn annotations(has_currency: bool) -> Annotations<'static> {
+pub(crate) fn annotations(has_currency: bool) -> Annotations<'static> {
     Annotations { currency: Currency::new(EUROS).filter(|_| has_currency), ..Annotations::default() }
 }

@@ -57,7 +57,7 @@ pub fn purchase_id(purchase: usize) -> RequestId {
 
 pub fn search(story: &Story, removal: Option<Removal>) -> Found {
     let promises = Promises::of(story);
-    let bank = Bank::new(promises.opening_balance());
+    let bank = Bank::new(promises.opening_balance(), story.rules());
     let mut search = Search {
         story,
         removal,

@@ -155,10 +155,10 @@ pub fn plain() -> Vec<Story> {
     clear.into_iter().chain(ambiguous).map(Story::done).collect()
 }
 
-/// A plain hold's rows without a step, with their copies and corrections, as this release and the last one send them.
+/// A plain hold's rows without a step, with their copies and corrections, as releases 0.4 and 0.3 send them.
 pub fn without_steps() -> Vec<Story> {
     use RowName::{File, Reference};
-    // Each is its payment's number, its amount, whether it is final, its name unless the last release sends it, and its former group.
+    // Each is its payment's number, its amount, whether it is final, its name unless release 0.3 sends it, and its former group.
     let part = |payment, name| (payment, 20, false, Some(name), 1);
     let last = |payment, name| (payment, 20, true, Some(name), 1);
     let earlier = (1, 20, false, None, 1);

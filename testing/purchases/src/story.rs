@@ -1,7 +1,7 @@
 //! What the network did, and what its own books say.
 
 use serde_json::{Value, json};
-use types::{Event, EventClass, Step};
+use types::{Event, EventClass, RulesVersion, Step};
 
 /// The account's currency.
 pub const EUROS: u16 = 978;
@@ -79,6 +79,13 @@ pub struct Story {
 }
 
 impl Story {
+    /// Rows without a step are taken until an upgrade from release 0.4 is finalized.
+    pub(crate) fn rules(&self) -> RulesVersion {
+        let has_no_step =
+            |it: &Message| it.former_digest != 0 || it.event().is_some_and(|it| it.step == Step::UNNUMBERED);
+        if self.messages.iter().any(has_no_step) { RulesVersion::CHECKED } else { RulesVersion::CURRENT }
+    }
+
     /// Adds a message about the payment with this number, if any, that names this amount for it.
     pub(crate) fn ask(mut self, label: &'static str, ask: Ask, payment: Option<(usize, i64)>) -> Self {
         let heard = self.messages.iter().enumerate().filter(|(_, message)| message.heard.is_some());
@@ -111,7 +118,7 @@ impl Story {
 
     pub(crate) fn row(mut self, step: Step, amount: i64) -> Self {
         self.paid += amount;
-        self.send("row", step, EventClass::Row, amount)
+        self.send("row", step, EventClass::Row, amount).with(|row| *row = row.digesting(&step.to_string()))
     }
 
     /// Changes the last message's event.
@@ -163,7 +170,8 @@ impl Story {
         let (mut both, shift) = (self.clone(), self.messages.len());
         let has_own_digest =
             |class| class == EventClass::Row || (!is_id_reused && class != EventClass::Reversal);
-        let other = other.clone().change_events(|event| event.digest = has_own_digest(event.class).into());
+        let other =
+            other.clone().change_events(|event| event.digest += u64::from(has_own_digest(event.class)));
         let purchase = usize::from(!is_id_reused);
         both.messages.extend(other.messages.iter().map(|&it| Message {
             purchase,

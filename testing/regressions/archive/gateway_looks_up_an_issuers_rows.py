@@ -37,7 +37,7 @@ def call(holder, method, path, body=None, id=None):
 
 call("issuer", "PUT", "", {"balance": "10000", "currency": 978}, key())
 found = []
-for plain, event in [("/credits", {"class": "row"}), ("/refunds", {"class": "advice", "refund": True})]:
+for plain, event in [("/credits", {"class": "row", "digest": "74"}), ("/refunds", {"class": "advice", "refund": True})]:
     id, body = key(), {"amount": "700", "currency": 978, "reference": {"merchant": "CLINIC"}}
     path, body = (plain, body) if CONTROL else (f"/purchases/{id}/events", dict(body, step="P01", **event))
     if call("gateway", "POST", path, body, id)[0] != 403 or call("issuer", "POST", path, body, id)[1]["outcome"] != "ok":

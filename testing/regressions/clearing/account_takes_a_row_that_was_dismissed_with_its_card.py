@@ -2,7 +2,7 @@
 
 Expected: nothing moves. It is listed as `id_conflict`, since it may be the original of a dismissed copy.
 Came: `ok`, and 700 are debited.
---control: the file is run again first, which gives the dismissal to the account's shard. --python: a program links the card. --bare: it has no client.
+--control: the file is run again first. --python: a program links the card. --bare: it has no client.
 """
 
 import json
@@ -35,7 +35,7 @@ elif "--bare" in sys.argv:
 elif c.card(number, "link", "--account", 1).returncode:
     give_up("the link")
 if CONTROL:
-    c.run("clear", path, check=True)
+    c.run("clear", path)
 row = {"step": "P01", "class": "row", "amount": "700", "currency": 978, "digest": "74"}
 outcome = c.call("POST", f"1/purchases/{purchase}/events", row)["outcome"]
 reasons = [it["reason"] for it in json.loads(c.cli("exceptions", "--json", check=True).stdout)["exceptions"]]

@@ -2,7 +2,7 @@
 
 Expected: nothing moves, and it is listed as `id_conflict`.
 Came: `ok`, and 700 are debited.
---control: the file is run again first, which gives the dismissal to the account's shard.
+--control: the file is run again first.
 """
 
 import runpy

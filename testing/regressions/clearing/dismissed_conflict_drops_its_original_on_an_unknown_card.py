@@ -19,7 +19,7 @@ hold = c.hold(1, 400)
 if (
     c.card(OLD, "link", "--account", 1).returncode
     or c.clear(
-        f"account,hold,amount,currency,type,step\n1,{hold},50,978,partial,P02\n"
+        f"account,hold,amount,currency,type,step,reference\n1,{hold},50,978,partial,P02,73\n"
     )[0]
 ):
     give_up("the first shipment")

@@ -14,7 +14,7 @@ CARDS = 4111111111111111, 5555555555554444
 c = Books(crash_after=400)
 c.open(1)
 hold = c.hold(1, 400)
-head, (row, copy) = "card,hold,amount,type,reference\n", (f"{card},{hold},100,partial,74\n" for card in CARDS)
+head, (row, copy) = "card,hold,amount,type,step,reference\n", (f"{card},{hold},100,partial,P01,74\n" for card in CARDS)
 if c.clear(head + row + copy)[1] != ["unknown_card"] * 2 or len(c.exceptions()) != 2:
     give_up("the first run")
 with open(f"{c.dir}/file1.csv.report") as report:

@@ -1,12 +1,9 @@
 """After `archive expire`, the dismissal of an unknown card's row never reaches its account, and the row is posted (CLEAR-9).
 
 Steps: a row of 700 is the exception `unknown_card`, and is dismissed. `archive expire` passes it. The card is linked, and the file is
-run again, which says `resolved`. Then the same row is sent by its account, over HTTP. A file with the column `account` does the same.
-Expected: `resolved`. A choice lasts through `archive expire`, and "once the card is linked, the next `clear` or `resolve` gives it to
-the account's shard".
+run again. Then the same row is sent by its account, over HTTP. A file with the column `account` does the same.
+Expected: both are `id_conflict`, as a choice lasts through `archive expire`.
 Came: `ok`, and 700 are debited.
-Cause: `prepare_expiry` in admin/src/exceptions/expiry.rs sees only what `due_for_binding` returns, which leaves out a case without an
-account. `leave_out_resolved` in clear/batch.rs later finds the dismissal under its key, and does not bind it.
 With --at-once nothing expires, but the file is run before the archive has the dismissal, with the same result.
 --control: nothing expires.
 """
@@ -74,7 +71,7 @@ if not (CONTROL or AT_ONCE):
 link(CARD, 1)
 if not AT_ONCE:
     listed()  # This waits for the archive.
-if "resolved" not in clear("card", CARD).stdout:
-    give_up("the second run")
+if "id_conflict" not in clear("card", CARD).stdout:
+    verdict(False, f"the file's row is no conflict, and the account has paid {paid(1)}")
 outcome = send_row("/v1/accounts/1")
-verdict(paid(1) == 0, f"the dismissed row got `{outcome}`, and the account has paid {paid(1)}")
+verdict((outcome, paid(1)) == ("id_conflict", 0), f"the dismissed row got `{outcome}`, and the account has paid {paid(1)}")

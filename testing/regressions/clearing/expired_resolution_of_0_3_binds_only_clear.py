@@ -1,40 +1,24 @@
 """A dismissal that release 0.3 has let expire from the archive does not bind an edge after the upgrade (CLEAR-9).
 
-Steps, under 0.3: a row of 700 is the exception `no_account`, is dismissed, and expires. The cluster is upgraded and finalized.
-The account is opened, and the row is sent over HTTP.
-Expected: `resolved`.
-Came: `ok`, and 700 are debited.
---control: nothing expires. Needs CLOCKWORK_0_3.
+Steps: the cluster of `_choices_of_0_3.py` gets the archive from which two dismissals have expired, and is migrated and finalized. Its rows come again
+over HTTP, one with a currency that it did not name then. A person tries to post the other.
+Expected: they are `too_old`, the list says that they were dismissed before, and `resolve` does not post it.
+Came: `ok`, and they are debited.
 """
 
-import json
 import os
-import sys
-import time
-from pathlib import Path
+import shutil
 
-from _operating import CONTROL, Ledger, need, verdict
-from lib import give_up, key
+from _after_0_3 import listed, paid_since, repeat, with_archiver
+from _choices_of_0_3 import choices_of_0_3
+from _operating import verdict
+from stored import migrate
 
-c, purchase = Ledger(os.environ.get("CLOCKWORK_0_3") or give_up("it needs CLOCKWORK_0_3")), key()
-Path(c.file).write_text('archive = "archive"\narchiver = "settlement"\n' + c.text)
-c.up().start("archive")
-need("the archive", lambda: c.cli("exceptions").returncode == 0)
-path = Path(c.dir, "day.csv")
-path.write_text(f"account,life_cycle,amount,currency,step,reference\n1,{purchase},700,978,P01,74\n")
-c.run("clear", path)
-[listed] = json.loads(c.cli("exceptions", "--json", check=True).stdout)["exceptions"]
-c.run("resolve", listed["key"], "--dismiss", check=True)
-if not CONTROL:
-    time.sleep(1.1)
-    now = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
-    c.cli("exceptions", check=True)  # This waits for the archive.
-    c.run("archive", "expire", "--before", now, check=True)
-c.kill_all()
-c.bin = os.path.abspath(sys.argv[1])
-c.up().whole().start("archive")
-c.run("upgrade", "--finalize", check=True)
-c.cli("open", "--account", 1, "--balance", 1000, "--currency", 978, check=True)
-row = {"step": "P01", "class": "row", "amount": "700", "currency": 978, "digest": "74"}
-outcome = c.call("POST", f"1/purchases/{purchase}/events", row)["outcome"]
-verdict(outcome == "resolved", f"the dismissed row got `{outcome}`")
+c, facts = choices_of_0_3()
+shutil.rmtree(c.dir + "/archive")
+os.rename(c.dir + "/expired", c.dir + "/archive")
+with_archiver(migrate(c).up().whole()).run("upgrade", "--finalize", check=True)
+outcomes, cases = repeat(c, facts), listed(c)
+seen = [(outcomes[it], cases[it]["dismissed_before"]) for it in (1, 6) if it in cases]
+code = c.run("resolve", facts["keys"][6], "--new").returncode
+verdict((seen, code, paid_since(c)) == ([("too_old", True)] * 2, 1, 0), f"the rows got {outcomes}, the list has {seen}, and {paid_since(c)} are paid")

@@ -1,9 +1,7 @@
-"""A dismissed advice of a card that is still unknown is listed again once the card key has changed (CLEAR-9: the dismissal "stays with the card").
+"""A dismissed advice of a card that is still unknown is listed again once the card key has changed, as if it were new (CLEAR-9).
 
-Expected: its repeat gets 94 `resolved`, as it does before the change, and as the same case does in `clear`.
-Came: 14 `unknown_card`, and a new open exception. No money moves by itself.
-Cause: the ISO 8583 edge records it under the newest ID alone, and asks the card's other IDs only if it is linked
-(crates/edge/src/iso8583/connection.rs:122). The known bug is in the HTTP path, for a linked card. Release 0.3 never answers `resolved`.
+Expected: its repeat gets `unknown_card`, and the list says that it was dismissed before. Once that is dismissed too, a repeat is `resolved`.
+Came: a new open exception that said nothing of the first.
 --control: the key is not changed.
 """
 
@@ -21,4 +19,7 @@ c.run("resolve", c.exceptions()[0]["key"], "--dismiss", check=True)
 if not CONTROL:
     c.cli("card", "change-key", check=True)
 outcome, listed = Iso(c).ask("0221", advice)[44], c.exceptions()
-verdict((outcome, listed) == ("resolved", []), f"the repeat is `{outcome}`, and {len(listed)} exceptions are open")
+for it in listed:
+    c.run("resolve", it["key"], "--dismiss", check=True)
+seen = outcome, [it["dismissed_before"] for it in listed], Iso(c).ask("0221", advice)[44], c.exceptions()
+verdict(seen == (("resolved", []) if CONTROL else ("unknown_card", [True])) + ("resolved", []), f"the repeats and the lists are {seen}")

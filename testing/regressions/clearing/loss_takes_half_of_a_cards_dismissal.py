@@ -3,10 +3,8 @@
 Steps: two shards. 24 rows are the exception `unknown_card`. r0s0 dies, and each is dismissed. Shard 0's other replica and its witness are destroyed,
 and `accept-loss` goes on from r0s0. Whatever is listed again is dismissed again, and the file is run again, which exits 0. The card is linked,
 and each row is sent to `/v1/cards/{card}/purchases/{purchase}/events`.
-Expected: each is `resolved`. A lost choice "leaves the exception open until repeated".
+Expected: none is posted. A lost choice "leaves the exception open until repeated".
 Came: about a quarter are posted, and no exception was open.
-Cause: `dismiss_unknown_card` in admin/src/exceptions/by_key.rs keeps the choice under two keys, which may be on two shards. The list and
-`clear` go by one, and the edge's `heed_dismissal` by the other.
 --control: nothing is lost.
 """
 

@@ -35,7 +35,7 @@ hold = key(new_id(int(time.time() * 1000) + (57_000 if CONTROL else 63_000)))
 posted = c.call("POST", "1/postings", {"amount": "420", "hold": hold})["outcome"]
 time.sleep(6)
 rows = Path(c.dir, "rows.csv")
-rows.write_text(f"account,amount,hold\n1,420,{hold}\n")
+rows.write_text(f"account,amount,currency,life_cycle,step,reference\n1,420,978,{hold},P01,74\n")
 run = c.cli("clear", rows)
 if run.returncode:
     give_up(run.stdout + run.stderr)

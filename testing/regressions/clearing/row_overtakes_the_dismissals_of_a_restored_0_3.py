@@ -1,8 +1,7 @@
 """A row that release 0.3 has dismissed is posted by a restored cluster, if it comes before `archive --after-restore` has run (CLEAR-9).
 
-Expected: `resolved`.
+Expected: `archive_behind`, and `resolved` once that has run.
 Came: `ok`, and 700 are debited.
---control: the archiver runs first. Needs CLOCKWORK_0_3.
 """
 
 import runpy

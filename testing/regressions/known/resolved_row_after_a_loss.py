@@ -1,6 +1,6 @@
 """A row is posted once although a loss takes its resolution, and a person then chooses otherwise (CLEAR-1, CLEAR-9).
 
-Steps: two shards. 12 rows are `id_conflict` exceptions. r0s0 dies, and each is resolved with `--purchase X --step P01`. Then shard 0's other replica
+Steps: two shards. 12 rows are `id_conflict` exceptions. r0s0 dies, and each is resolved with `--purchase HOLD --step P01`. Then shard 0's other replica
 and its witness are destroyed, and `accept-loss` goes on from r0s0. The file is run again, and each open exception is resolved with `--new`,
 or else as the list says. With --without-archive, `accept-loss` does not tell the archive, whose archiver is down at first.
 
@@ -40,6 +40,8 @@ if c.clear(file(1))[0] or c.clear(file(10))[1] != ["id_conflict"] * len(ROWS):
 c.kill("r0s0")
 need("no failover", lambda: c.shard().get("witnesses"))
 other = key()
+for account in ROWS:
+    c.ok("POST", f"{account}/holds", {"amount": "10"}, other)
 resolve_all(lambda it: ["--purchase", other, "--step", "P01"])
 if [c.paid(n) for n in ROWS] != [11] * len(ROWS):
     give_up("the first resolutions")

@@ -33,7 +33,7 @@ def recipe(old):
 c, holds = stored("0.1", recipe, Ledger, at_its_time=True, archive=True, shards=2, voters=1, replace_after_millis=600_000, **CALM)
 migrate(c).books()
 
-text = "account,amount,currency,hold\n" + "".join(f"{account},700,978,{key(hold)}\n" for account, hold in holds.items())
+text = "account,amount,currency,hold,step,reference\n" + "".join(f"{account},700,978,{key(hold)},P01,74\n" for account, hold in holds.items())
 
 
 def resolve_all():

@@ -16,7 +16,7 @@ c = Books()
 c.open(1)
 hold, capture = c.hold(1, 100), key()
 c.ok("POST", f"1/holds/{hold}/captures", {"amount": "40"}, capture)
-text = f"account,hold,amount\n1,{hold},55\n"
+text = f"account,hold,amount,step,reference\n1,{hold},55,P01,74\n"
 if c.clear(text)[1] != ["may_be_captured"]:
     give_up("the row is no exception")
 if not CONTROL:

@@ -19,7 +19,7 @@ for account in 1, 2:
     c.open(account)
     c.ok("PUT", f"{account}/daily-cap", {"cap": "1000"})
 event = lambda account, purchase, step, kind, amount: c.call(
-    "POST", f"{account}/purchases/{purchase}/events", {"step": step, "class": kind, "amount": str(amount), "currency": 978}
+    "POST", f"{account}/purchases/{purchase}/events", {"step": step, "class": kind, "amount": str(amount), "currency": 978, "digest": "74" * (kind == "row")}
 )
 event(1, one, "P01", "request", 1000)
 if not CONTROL:

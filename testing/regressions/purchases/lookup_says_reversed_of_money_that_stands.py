@@ -49,7 +49,7 @@ message("0420", 3, "P01", 1000)
 if not CONTROL:
     ok("POST", f"1/holds/{purchase}/captures", {"amount": "900"})
     message("0220", 2, "P01", 1000, {60: "PARTIAL"})
-    ok("POST", f"3/purchases/{purchase}/events", {"step": "P01", "class": "row", "amount": "1000", "currency": 978})
+    ok("POST", f"3/purchases/{purchase}/events", {"step": "P01", "class": "row", "digest": "74", "amount": "1000", "currency": 978})
 ok("POST", "1/reversals", {"id": purchase})
 message("0420", 2, "A01", 1000)
 await_archive()

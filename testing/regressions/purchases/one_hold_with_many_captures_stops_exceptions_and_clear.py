@@ -28,7 +28,8 @@ answers = c.call(
 if {it["outcome"] for it in answers} != {"ok"}:
     give_up("the captures")
 path, other = c.dir + "/tolls.csv", key()
-text = "account,hold,amount,type\n" + f"1,{hold},150,partial\n" * count + f"9,{key()},700,purchase\n"
+tolls = "".join(f"1,{hold},,150,978,partial,P{1 + n % 99:02},{1 + n}\n" for n in range(count))
+text = f"account,hold,life_cycle,amount,currency,type,step,reference\n{tolls}9,,{key()},700,978,purchase,P01,74\n"
 Path(path).write_text(text)
 c.cli("clear", path)
 rows = list(csv.DictReader(Path(path + ".report").read_text().splitlines()))
@@ -37,7 +38,7 @@ if len(rows) != count + 1 or rows[-1]["result"] != "no_account":
 
 runs = {"exceptions": c.cli("exceptions"), "resolve": c.cli("resolve", rows[-1]["exception"], "--dismiss")}
 time.sleep(max(0, began + 13 - time.time()))
-Path(path).write_text(text + f"2,{other},300,purchase\n")
+Path(path).write_text(text + f"2,,{other},300,978,purchase,P01,74\n")
 runs["clear"] = c.cli("clear", path)
 for name, run in runs.items():
     print(f"{name}: exit {run.returncode}, {run.stderr.splitlines()[-1:]}")

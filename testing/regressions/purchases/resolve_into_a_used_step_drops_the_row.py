@@ -1,6 +1,6 @@
 """`resolve` says that it has applied a shipment, and closes its exception, but nothing is posted (CLEAR-2, CLEAR-9).
 
-A plain hold of 400 is shipped in equal parts of 100, one a day. The rows have no step and no reference, and each has its own retrieval number and note.
+A plain hold of 400 is shipped in equal parts of 100, one a day. Each row has its own reference, and all say P01.
   1. Monday's row is posted.
   2. Tuesday's is the exception `id_conflict`, and is resolved with `--purchase HOLD --step P02`, as clearing.md says.
   3. Wednesday's is an exception too. Its operator does not know of Tuesday's choice, and also gives `--step P02`.
@@ -16,7 +16,7 @@ from lib import give_up
 c = Books()
 c.open(1)
 hold = c.hold(1, 400)
-day = lambda n, name: f"account,hold,amount,type,retrieval_number,note\n1,{hold},100,partial,740{n},{name}\n"
+day = lambda n, name: f"account,hold,amount,type,step,reference,note\n1,{hold},100,partial,P01,740{n},{name}\n"
 if c.clear(day(1, "Monday"))[0]:
     give_up("Monday")
 for text, step in (day(2, "Tuesday"), "P02"), (day(3, "Wednesday"), "P03" if CONTROL else "P02"):

@@ -30,7 +30,7 @@ before = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
 c.exceptions()
 if not CONTROL:
     c.cli("archive", "expire", "--yes", "--before", before, check=True)
-if c.clear(f"account,hold,amount,type,step\n1,{hold},55,partial,P02\n")[0] != 1:
+if c.clear(f"account,hold,amount,type,step,reference\n1,{hold},55,partial,P02,7402\n")[0] != 1:
     give_up("the row is no exception")
 code = c.resolve(c.exceptions()[0]["key"], "--new")
 capture = c.call("POST", f"1/holds/{hold}/captures", {"amount": "55"})["outcome"]

@@ -38,7 +38,7 @@ if c.clear(HEADER + "".join(f"{account},{hold},40,purchase,P01,7401\n" for accou
 
 # The row is the last of its file, which takes some seconds.
 path = c.dir + "/monday.csv"
-Path(path).write_text(HEADER + "".join(f"3,{key()},1,purchase,P01,{n + 1}\n" for n in range(4000)) + line)
+Path(path).write_text("life_cycle,currency," + HEADER + "".join(f"{key()},978,3,,1,purchase,P01,{n + 1}\n" for n in range(4000)) + ",," + line)
 run = c.procs["clear"] = subprocess.Popen([c.bin, "clear", path, "--rate", "500", "--cluster", c.file], stdout=subprocess.DEVNULL)
 for _ in range(200):
     if c.paid(3):

@@ -2,10 +2,8 @@
 
 Steps: under release 0.3, `reverse_part` leaving 300 is decided as `unknown_account`.
 The cluster is migrated and finalized, the account is opened, the reversal is repeated, its payment of 1,000 comes, and the reversal is repeated again.
-Expected: 300 stand.
+Expected: the payment is declined as `already_reversed`, since it cannot be told to cost only 300.
 Came: 1,000 stand, and every repeat gets `unknown_account`, which gateways.md says counts.
-Cause: `counts_as_reversal` (crates/types/src/kind.rs) counts only one that rules 9 have stored.
-Release 0.3 loses every such reversal.
 """
 
 from _operating import Ledger, opening, verdict
@@ -24,4 +22,4 @@ migrate(c).up(0).whole()
 c.cli("upgrade", "--finalize", check=True)
 answers += [c.ask(*it) for it in (reversal, opening(7, 5000), reversal, (1, payment, 7, 1000), reversal)]
 cost = 5000 - c.ask(3, 0, 7)[2]
-verdict(cost == 300, f"{cost} stand after {[OUT[it[0]] for it in answers]}")
+verdict((OUT[answers[4][0]], cost) == ("already_reversed", 0), f"{cost} stand after {[OUT[it[0]] for it in answers]}")

@@ -124,8 +124,7 @@ class CardSearch:
                 raise Refused("link_card", id, linked.outcome)
         card = self._among(_without_effect("link_card", id, (yield _reads_of(map(int.from_bytes, self._ids))))).card_id
         assert card is not None
-        ids = [card, *(other for other in self._ids if other != card)]
-        [result] = yield [("link_card", account, id, tuple(map(int.from_bytes, ids)))]
+        [result] = yield [("link_card", account, id, (int.from_bytes(card),))]
         return _decision(result)
 
     def change(self, method: str, id: UUID, card: int) -> Rounds[Decision]:

@@ -69,6 +69,7 @@ class Outcome(enum.Enum):
     RESOLVED = 89
     WRONG_CARD_KEY = 90
     ARCHIVE_DAMAGED = 91
+    NO_SUCH_HOLD = 92
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:

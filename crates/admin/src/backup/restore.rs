@@ -68,12 +68,13 @@ impl Summary {
 
 impl Backup {
     /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time. Accounts that have no
-    /// currency get the one that is given.
+    /// currency get the one that is given. If the cluster `keeps_archive`, a shard waits for the choices that only that has.
     pub fn restore(
         &self,
         cluster: &Cluster,
         nodes: NodeSet,
         currency: Option<Currency>,
+        keeps_archive: bool,
     ) -> Result<Vec<Rebuilt>, BackupError> {
         let mut restored = Vec::new();
         for shard in cluster.grid.first_shards() {
@@ -84,7 +85,7 @@ impl Backup {
             let configuration = self.summary().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
             let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let mut ledger = self.reshard(&configuration, currency)?;
+            let mut ledger = self.reshard(&configuration, currency, keeps_archive)?;
             restored.push(Rebuilt { shard, stats: ledger.stats() });
             tracing::info!("writing the new shard {}", shard.0);
             let checkpoint = Arc::new(Checkpoint::first_of(
@@ -127,6 +128,7 @@ impl Backup {
         &self,
         configuration: &Configuration,
         currency: Option<Currency>,
+        keeps_archive: bool,
     ) -> Result<Ledger, BackupError> {
         let shard = configuration.shard;
         let (map, cut, summary) = (configuration.shard_map(), configuration.last_cut(), self.summary());
@@ -145,6 +147,9 @@ impl Backup {
             resharder
                 .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
+        }
+        if keeps_archive {
+            resharder = resharder.awaiting_archive();
         }
         Ok(resharder.with_origin(summary.cluster).finish())
     }

@@ -97,7 +97,7 @@ fn restores(format: u32) {
     let backup = &Backup::open(place(format)).unwrap();
     let folder = tempfile::tempdir().unwrap();
     let cluster = new_cluster(folder.path());
-    let shards = backup.restore(&cluster, GRID.nodes(), None).unwrap();
+    let shards = backup.restore(&cluster, GRID.nodes(), None, false).unwrap();
     assert_eq!(shards.iter().map(|shard| shard.stats.accounts).sum::<u64>(), ACCOUNTS);
     assert!(shards.iter().all(|shard| shard.stats.holds > 0 && shard.stats.idempotency_entries > 0));
 
@@ -105,7 +105,7 @@ fn restores(format: u32) {
     assert!(configurations.iter().all(|configuration| configuration.is_plausible()));
     for account in (1..=ACCOUNTS).map(AccountId) {
         let configuration = &configurations[configurations[0].shard_map().shard_for(account).index()];
-        let mut ledger = backup.reshard(configuration, None).unwrap();
+        let mut ledger = backup.reshard(configuration, None, false).unwrap();
         let mut body = Vec::new();
         Entry::push_frame(&mut body, ReplicaId(0), &life_of(account, time_of(account.0), format));
         let retries = Entry::new(

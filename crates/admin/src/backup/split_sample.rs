@@ -82,7 +82,7 @@ fn it_restores_to_any_number_of_shards_and_each_retry_gets_the_position_that_its
         let (mut cluster, mut retried) = (new_cluster(folder.path()), BTreeMap::new());
         (cluster.grid.shards, cluster.settings.shards) = (shards, shards);
         for configuration in backup.summary().configurations_for(&cluster).unwrap() {
-            let mut ledger = backup.reshard(&configuration, None).unwrap();
+            let mut ledger = backup.reshard(&configuration, None, false).unwrap();
             for account in Vec::from_iter(ledger.list_accounts().map(|it| it.0)) {
                 assert_eq!(
                     retried.insert(account, retry_opening(account, &mut ledger, &configuration)),

@@ -1,12 +1,12 @@
 //! Sending one batch of rows.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
 use anyhow::{Context, bail};
 use archive::Archive;
 use client::{CardKey, Reply};
-use types::{AccountId, CardId, Choice, Exception, ExceptionKey, Outcome, Resolution};
+use types::{AccountId, CardId, Exception, ExceptionKey, Outcome};
 
 use super::Row;
 use super::passes::BATCHES_IN_FLIGHT;
@@ -20,20 +20,15 @@ use crate::link::find_cards;
 #[derive(Debug)]
 pub struct Poster<'a> {
     pub(super) sender: Sender,
-    pub(super) archive: &'a Archive,
-    /// Whether the ledger's rules take named and tagged rows.
-    pub(super) is_finalized: bool,
+    archive: &'a Archive,
     probes: Probes,
     /// Only if the file names cards.
-    pub(super) card_key: Option<&'a CardKey>,
+    card_key: Option<&'a CardKey>,
     unknown_cards: UnknownCards,
-    /// The archive's choices. It has the copy of one that a loss has taken from the shard of its key.
+    /// The archive's choices.
     archived: BTreeMap<ExceptionKey, Standing>,
-    /// The rows that were left out because a person has chosen to post them elsewhere.
+    /// The rows that only those call resolved.
     left_out: Mutex<Vec<Sent>>,
-    /// The archive's exceptions, and those of them that are of a resolved row which has several.
-    listed: HashSet<ExceptionKey>,
-    listed_twice: Mutex<Vec<ExceptionKey>>,
 }
 
 /// A sound row on its way.
@@ -52,7 +47,6 @@ impl<'a> Poster<'a> {
         let unknown_cards =
             card_key.map(|key| UnknownCards::read(archive, key)).transpose()?.unwrap_or_default();
         Ok(Self {
-            is_finalized: exceptions::is_finalized(&mut sender)?,
             probes: Probes::find(&mut sender)?,
             sender,
             archive,
@@ -60,44 +54,33 @@ impl<'a> Poster<'a> {
             unknown_cards,
             archived: exceptions::resolutions(archive)?,
             left_out: Mutex::default(),
-            listed: exceptions::listed_keys(archive)?,
-            listed_twice: Mutex::default(),
         })
     }
 
     /// Ends a run. It fails if a row was left out as resolved, and what was chosen for it has not been done.
     pub fn finish(mut self) -> anyhow::Result<()> {
         let rows = self.left_out.into_inner().expect("a batch's panic has ended the run");
-        exceptions::confirm_resolved(&mut self.sender, self.archive, rows)?;
-        let keys = self.listed_twice.into_inner().expect("a batch's panic has ended the run");
-        exceptions::confirm_closed(&mut self.sender, self.archive, &keys)
+        exceptions::confirm_resolved(&mut self.sender, self.archive, rows)
     }
 
     /// Gives each entry its verdict. A dry run changes nothing.
     pub(super) fn post(&self, entries: &mut [Entry], is_dry_run: bool) -> anyhow::Result<()> {
         let sender = &mut self.sender.one_of(BATCHES_IN_FLIGHT);
         let mut jobs = self.find_accounts(entries, sender)?;
-        self.leave_out_resolved(&mut jobs, sender, is_dry_run)?;
-        jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).for_each(Job::screen);
+        for job in &mut jobs {
+            job.screen();
+            if is_dry_run {
+                job.look_among(&self.archived);
+            }
+        }
         let mut ready: Vec<_> = jobs.iter_mut().filter(|job| job.entry.verdict == Verdict::Ready).collect();
         if is_dry_run {
             return rehearse(&mut ready, sender);
-        }
-        if let Some(key) = self.card_key.filter(|_| self.is_finalized) {
-            // Another version of such a row has another key, so only its account's shard can tell whether it may have been dismissed.
-            let named = ready.iter().filter(|job| job.row().needs_a_name());
-            let holds = HashSet::<_>::from_iter(named.clone().map(|job| job.row().purchase));
-            let cards =
-                named.flat_map(|job| key.card_ids(job.row().holder).map(|card| (card, job.account())));
-            exceptions::hand_over_dismissals(sender, cards, |hold| holds.contains(&hold))?;
         }
         self.send(&mut ready, sender)?;
         if let Some(key) = self.card_key {
             self.unknown_cards.forward(sender, key, jobs.iter().map(|job| job.row().holder))?;
         }
-        jobs.iter()
-            .filter(|job| job.entry.verdict == Verdict::Resolved)
-            .for_each(|job| self.note_listings(job));
         let unrecorded = jobs.iter_mut().filter_map(|job| match job.entry.verdict {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
                 let sent = job.as_exception(Outcome(reason), job.unknown_card);
@@ -141,64 +124,9 @@ impl<'a> Poster<'a> {
         Ok(jobs)
     }
 
-    /// An account's shard refuses a resolved row by itself, but knows nothing of a choice that is kept only under its key. The
-    /// archive may lack that, so the ledger is asked. The row's card may have been unknown then, and the card key may have changed since.
-    fn leave_out_resolved(
-        &self,
-        jobs: &mut [Job],
-        sender: &mut Sender,
-        is_dry_run: bool,
-    ) -> anyhow::Result<()> {
-        let (mut forms, mut keys) = (Vec::new(), Vec::new());
-        for (index, job) in jobs.iter().enumerate() {
-            for sent in self.forms_of(job) {
-                keys.push(sent.key());
-                forms.push((index, sent));
-            }
-        }
-        let digests = exceptions::digests_by_key(sender, &keys)?;
-        let mut unbound = Vec::new();
-        for (((index, sent), key), digest) in forms.into_iter().zip(keys).zip(digests) {
-            let is_archived = self.archived.get(&key).is_some_and(|it| it.bound_on.is_none() || is_dry_run);
-            if digest.is_none() && !is_archived {
-                continue;
-            }
-            let job = &mut jobs[index];
-            (job.entry.verdict, job.entry.exception) = (Verdict::Resolved, Some(key));
-            if digest != Some(Resolution { key, choice: Choice::Dismiss }.digest()) {
-                self.left_out.lock().expect("a batch's panic has ended the run").push(sent);
-            } else if self.is_finalized && !is_dry_run && !self.archived.contains_key(&key) {
-                unbound.extend(job.entry.account.map(|account| (account, key, sent)));
-            }
-        }
-        // The archive no longer has these, so only their rows can give them to their accounts.
-        exceptions::keep_dismissals(sender, &unbound).map(drop)
-    }
-
-    /// Each exception that the row can have been: under any card key, on its account, and before or after finalizing.
-    fn forms_of(&self, job: &Job) -> impl Iterator<Item = Sent> {
-        let cards = self.card_key.into_iter().flat_map(|key| key.card_ids(job.row().holder));
-        cards.map(Some).chain([None]).flat_map(move |card| {
-            let former = job.row().as_sent().former_events().filter(|&it| it != job.row().event);
-            former.chain([job.row().event]).map(move |event| {
-                let mut sent = job.as_exception(Outcome::UNKNOWN, card);
-                sent.exception.event = event;
-                sent
-            })
-        })
-    }
-
-    fn note_listings(&self, job: &Job) {
-        let keys =
-            Vec::from_iter(self.forms_of(job).map(|it| it.key()).filter(|it| self.listed.contains(it)));
-        if keys.len() > 1 {
-            self.listed_twice.lock().expect("a batch's panic has ended the run").extend(keys);
-        }
-    }
-
     fn send(&self, jobs: &mut [&mut Job], sender: &mut Sender) -> anyhow::Result<()> {
         // A repeat gets its first answer. Its position shows an earlier run's, and only the tag shows that of a run beside this one.
-        let tag = self.is_finalized.then(|| (sender.client().new_id().0 as u32).max(1));
+        let tag = (sender.client().new_id().0 as u32).max(1);
         let began = self.probes.read(sender)?;
         let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account(), tag)));
         let replies = deliver(sender, self.archive, &orders)?;
@@ -232,6 +160,14 @@ impl Job<'_> {
         }
     }
 
+    /// Foresees what the ledger will say of a row that has one of these `choices`.
+    fn look_among(&mut self, choices: &BTreeMap<ExceptionKey, Standing>) {
+        let key = self.as_exception(Outcome::UNKNOWN, self.unknown_card).key();
+        if choices.contains_key(&key) {
+            (self.entry.verdict, self.entry.exception) = (Verdict::Resolved, Some(key));
+        }
+    }
+
     fn account(&self) -> AccountId {
         self.entry.account.expect("a row without an account is not sent")
     }
@@ -248,20 +184,22 @@ impl Job<'_> {
         }
     }
 
-    fn take(&mut self, reply: Reply, began: &Present, tag: Option<u32>) -> anyhow::Result<()> {
+    fn take(&mut self, reply: Reply, began: &Present, tag: u32) -> anyhow::Result<()> {
         match reply {
             Reply::Decided(decision) if decision.is_ok() => {
                 let applied = decision.applied().context("the ledger's answer to a row is malformed")?;
                 self.entry.judge(Answer { position: decision.position, balance: decision.balance, applied });
-                if began.is_after(decision.position)
-                    || tag.is_some_and(|tag| applied.approved != u64::from(tag))
-                {
+                if began.is_after(decision.position) || applied.approved != u64::from(tag) {
                     self.entry.verdict = Verdict::DoneBefore;
                 }
             }
             Reply::Unknown => {
                 bail!("line {}: the ledger has not answered; run this again", self.entry.line.0)
             }
+            Reply::Refused(Outcome::ARCHIVE_BEHIND) => bail!(
+                "line {}: its shard waits for the archive's earlier resolutions; run this again",
+                self.entry.line.0
+            ),
             Reply::Refused(Outcome::RESOLVED) => {
                 self.entry.verdict = Verdict::Resolved;
                 self.entry.exception = Some(self.as_exception(Outcome::UNKNOWN, None).key());

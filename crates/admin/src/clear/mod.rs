@@ -2,15 +2,9 @@
 //!
 //! Each row is one event in its purchase's record, and the ledger counts an event once. So nothing is kept between runs, and the rows
 //! may go in any order. The file is read twice: the first pass checks every row, and the second sends them, several batches at a time.
-//! A file that has rows without a step is read once more in between.
 
 mod batch;
 mod doubts;
-#[cfg(test)]
-mod histories;
-mod names;
-mod naming;
-mod parts;
 mod passes;
 mod present;
 mod quote;

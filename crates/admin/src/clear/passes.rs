@@ -8,8 +8,6 @@ use std::{iter, panic, thread};
 use types::{Outcome, Position, UnixTime};
 
 use super::doubts::{Assurances, Doubts};
-use super::names::Names;
-use super::parts::Parts;
 use super::report::{Entry, Report, Verdict};
 use super::{Poster, Rows, Summary};
 use crate::bulk::{Branches, History, LongAccounts, Observer, Pass, Sender, Source, wall_clock};
@@ -24,8 +22,6 @@ pub struct Clearing<'a, O> {
     source: Source<'a>,
     observer: O,
     now: UnixTime,
-    parts: Parts,
-    names: Names,
     /// Whether the rows have the numbers of cards, and not of accounts.
     pub names_cards: bool,
     /// They must be no cards.
@@ -41,34 +37,21 @@ impl<'a, O: Observer> Clearing<'a, O> {
     pub fn read(file: &'a Path, given: Assurances, mut observer: O) -> anyhow::Result<Self> {
         let (source, now) = (Source::at(file)?, wall_clock());
         let (mut rows, mut malformed, mut total) = (Rows::new(source.open()?, now)?, 0, 0);
-        let (mut parts, mut names) = (Parts::default(), Names::default());
         let mut doubts = Doubts::new(&rows, given)?;
         observer.passed_over(rows.records.remarks());
         while let Some((line, row)) = rows.read()? {
             total += row.as_ref().map_or(0, |row| u128::from(row.event.amount.unsigned_abs()));
             doubts.add(&rows, line, row.as_ref().ok(), total)?;
-            match row {
-                Ok(row) => {
-                    parts.add(line, &row)?;
-                    names.add(&row);
-                }
-                Err(flaw) => {
-                    malformed += 1;
-                    observer.found(line, &flaw);
-                }
+            if let Err(flaw) = row {
+                malformed += 1;
+                observer.found(line, &flaw);
             }
             if line.0.is_multiple_of(BATCH_ROWS as u64) {
                 observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
-        if !parts.is_empty() {
-            let mut rows = Rows::new(source.open()?, now)?;
-            while let Some((_, row)) = rows.read()? {
-                row.iter().for_each(|row| parts.note_final(row));
-            }
-        }
         let (names_cards, long_accounts) = (rows.names_cards(), doubts.finish(&mut observer));
-        Ok(Self { source, observer, now, parts, names, names_cards, long_accounts, malformed, total })
+        Ok(Self { source, observer, now, names_cards, long_accounts, malformed, total })
     }
 
     /// Makes the second pass. Without a `report` it is a dry run.
@@ -76,8 +59,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
         let is_dry_run = report.is_none();
         let mut books = Books::new(poster.sender.clone(), report.map(Report::create).transpose()?);
         let mut rows = Rows::new(self.source.open()?, self.now)?;
-        let Self { source, parts, names, observer, .. } = &mut self;
-        names.finish(poster.card_key);
+        let Self { source, observer, .. } = &mut self;
         thread::scope(|scope| {
             // One more batch waits at each end.
             let (begun, in_flight) = sync_channel(BATCHES_IN_FLIGHT - 2);
@@ -86,7 +68,6 @@ impl<'a, O: Observer> Clearing<'a, O> {
                     let batch = iter::from_fn(|| rows.read().transpose()).take(BATCH_ROWS);
                     let batch = batch.map(|row| row.map(|(line, row)| Entry::new(line, row)));
                     let mut entries = batch.collect::<anyhow::Result<Vec<_>>>()?;
-                    poster.name_rows(&mut entries, parts, names)?;
                     source.check_unchanged()?;
                     let is_last = entries.len() < BATCH_ROWS;
                     let batch = scope.spawn(move || poster.post(&mut entries, is_dry_run).map(|()| entries));

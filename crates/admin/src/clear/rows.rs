@@ -3,13 +3,12 @@
 use std::io::Read;
 use std::str::FromStr;
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use edge::Order;
 use edge::http::Id;
 use serde::Serialize;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, Fact, RequestId, RowName, Step,
-    UnixTime,
+    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime,
 };
 
 use super::Quote;
@@ -84,44 +83,21 @@ pub struct Row {
     pub(super) holder: u64,
     pub(super) purchase: RequestId,
     pub(super) event: Event,
-    /// See [`Fact::former_digest`].
-    pub(super) former_digest: u64,
-    pub(super) reference: RowName,
-    /// Stands for its reference, retrieval number and note, if it has no step.
-    pub(super) content: Option<u64>,
+    /// Whether the file calls its purchase a hold, which its account must then have had.
+    names_hold: bool,
     pub(super) annotations: EncodedAnnotations,
     /// If it has no ID. `purchase` is then the one that the last release would have made of this.
     pub(super) quote: Option<Box<Quote>>,
 }
 
 impl Row {
-    /// The request that posts it, with any [tag](Event::tag_in).
-    pub fn order(&self, account: AccountId, tag: Option<u32>) -> Order {
-        let buffer = &mut Vec::new();
-        let request = self.as_sent().request(account, self.purchase, buffer);
-        let mut payload = request.payload.to_vec();
-        payload.extend(tag.into_iter().flat_map(u32::to_le_bytes));
-        Order::copy_of(
-            self.annotations.apply(types::Request { payload: &payload, ..request }, &mut Vec::new()),
-        )
-    }
-
-    pub(super) fn as_sent(&self) -> Fact {
-        Fact { former_digest: self.former_digest, ..Fact::of(self.event) }
-    }
-
-    /// Whether it has an ID, and no step.
-    pub(super) fn needs_a_name(&self) -> bool {
-        self.content.is_some() && self.quote.is_none()
-    }
-
-    /// Stands for this event of its purchase.
-    pub(super) fn digest_as(&self, event: Event) -> u64 {
-        Event::digest_of(&[&self.purchase.0.to_le_bytes(), &event.amount.to_le_bytes(), &event.payload()])
-    }
-
-    pub(super) fn content_of([reference, retrieval_number, note]: [&[u8]; 3]) -> u64 {
-        Event::digest_of(&[without_leading_zeros(reference), without_leading_zeros(retrieval_number), note])
+    /// The request that posts it, with its [tag](Event::tag_in).
+    pub fn order(&self, account: AccountId, tag: u32) -> Order {
+        let buffer = &mut [0; _];
+        let request = self.event.request(account, self.purchase, buffer);
+        let payload = &[request.payload, &tag.to_le_bytes()].concat();
+        let annotations = Annotations { is_row: self.names_hold, ..self.annotations.get() };
+        Order::copy_of(types::Request { payload, ..request }.annotate(&annotations, &mut Vec::new()))
     }
 
     pub(super) fn currency(&self) -> Option<Currency> {
@@ -148,8 +124,12 @@ pub enum Flaw {
     Currency,
     #[error("it has no life_cycle, so nothing says which purchase it belongs to; ask the network for the ID")]
     NoId,
-    #[error("a row with a life_cycle needs a {0} too")]
-    Missing(&'static str),
+    #[error("a row with a life_cycle needs a currency too")]
+    NoCurrency,
+    #[error("it has no step; give P01, or P02 and so on for its purchase's further shipments")]
+    NoStep,
+    #[error("it has no reference, or only zeros; give the acquirer reference number of its presentment")]
+    NoReference,
     #[error("the {0} must be 32 hexadecimal digits, with any leading zeros, or a UUID or a ULID")]
     Id(&'static str),
     #[error("the step must be P01 to P99")]
@@ -192,6 +172,12 @@ impl<R: Read> Rows<R> {
             "the header has no column `life_cycle`, so no row has an ID and nothing was posted; a file needs life_cycle, \
              step, reference and currency"
         );
+        if let Some(column) = ["step", "reference"].iter().find(|column| !records.has_column(column)) {
+            bail!(
+                "the header has no column `{column}`, so nothing was posted; give every row a `step`, which is P01 or for a purchase's \
+                 further shipments P02 and so on, and a `reference`, which is its acquirer reference number"
+            );
+        }
         Ok(Self { records, now })
     }
 
@@ -200,7 +186,7 @@ impl<R: Read> Rows<R> {
         self.records.has_column("card")
     }
 
-    /// The next row, with its line. One without a step has the digest of its content, and is yet to be [named](super::names).
+    /// The next row, with its line.
     pub fn read(&mut self) -> anyhow::Result<Option<(Line, Result<Row, Flaw>)>> {
         let Some(line) = self.records.advance()? else { return Ok(None) };
         Ok(Some((line, self.row())))
@@ -219,8 +205,7 @@ impl<R: Read> Rows<R> {
             "step" => value.len() == "P01".len(),
             "reference" => value.len() == MOST_REFERENCE_BYTES,
             "hold" | "life_cycle" => is_whole_id(value),
-            "merchant" | "category" => true,
-            "retrieval_number" | "note" => !self.records.field("step").is_empty(),
+            "merchant" | "category" | "retrieval_number" | "note" => true,
             // These quote a message, which only a row without an ID does.
             _ => !self.records.field("life_cycle").is_empty(),
         })
@@ -242,10 +227,8 @@ impl<R: Read> Rows<R> {
         let holder = self.records.holder(column).ok_or(Flaw::Number(column))?;
         let id = |column| Ok(self.optional(column, Flaw::Id(column))?.and_then(|Id(id)| id.if_given()));
         let (life_cycle, hold) = (id("life_cycle")?, id("hold")?);
-        if life_cycle.is_some() {
-            let missing =
-                ["step", "reference", "currency"].into_iter().find(|it| self.records.field(it).is_empty());
-            missing.map_or(Ok(()), |column| Err(Flaw::Missing(column)))?;
+        if life_cycle.is_some() && self.records.field("currency").is_empty() {
+            return Err(Flaw::NoCurrency);
         }
         // A file with IDs may still have the columns that quote a message.
         let quote = if life_cycle.is_some() { None } else { self.quote()? };
@@ -255,30 +238,18 @@ impl<R: Read> Rows<R> {
             (None, Some(quote)) => quote.id(self.now).ok_or(Flaw::Quote)?,
             (None, None) => return Err(Flaw::NoId),
         };
-        let event = self.event(i64::from(life_cycle.is_none()), quote.is_some())?;
-        let (reference, content) = (RowName::of_reference(self.reference_digest()), self.content());
+        let event = self.event(i64::from(life_cycle.is_none()))?;
         Ok(Row {
             holder,
             purchase,
             event,
-            former_digest: 0,
-            reference,
-            content,
+            names_hold: hold.is_some(),
             annotations: self.annotations()?,
             quote,
         })
     }
 
-    fn reference_digest(&self) -> u64 {
-        Event::digest_of(&[without_leading_zeros(self.records.field("reference"))])
-    }
-
-    fn content(&self) -> Option<u64> {
-        let texts = ["reference", "retrieval_number", "note"].map(|it| self.records.field(it));
-        self.records.field("step").is_empty().then(|| Row::content_of(texts))
-    }
-
-    fn event(&self, least_amount: i64, is_quoted: bool) -> Result<Event, Flaw> {
+    fn event(&self, least_amount: i64) -> Result<Event, Flaw> {
         let amount =
             self.records.parse("amount").filter(|&amount| amount >= least_amount).ok_or(Flaw::Amount)?;
         let is_type = |name: &str| self.records.field("type").eq_ignore_ascii_case(name.as_bytes());
@@ -287,19 +258,18 @@ impl<R: Read> Rows<R> {
             return Err(Flaw::Type);
         }
         let step = match self.records.field("step") {
-            // A plain hold has one final row.
-            [] if is_final && !is_quoted => Some(Step::P01),
-            [] => Some(Step::UNNUMBERED),
+            [] => return Err(Flaw::NoStep),
             &[b'P' | b'p', tens @ b'0'..=b'9', ones @ b'0'..=b'9'] => {
                 Step::presentment((tens - b'0') * 10 + (ones - b'0'))
             }
             _ => None,
         };
-        self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
-        let step = step.ok_or(Flaw::Step)?;
-        let digest =
-            self.content().filter(|_| step == Step::UNNUMBERED).unwrap_or_else(|| self.reference_digest());
-        Ok(Event { is_refund, is_final, digest, ..Event::new(step, EventClass::Row, amount) })
+        let reference = self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
+        let event = Event::new(step.ok_or(Flaw::Step)?, EventClass::Row, amount).digesting(reference);
+        if event.lacks_step_or_reference() {
+            return Err(Flaw::NoReference);
+        }
+        Ok(Event { is_refund, is_final, ..event })
     }
 
     fn quote(&self) -> Result<Option<Box<Quote>>, Flaw> {
@@ -362,11 +332,6 @@ fn is_digits(text: &str) -> bool {
     !text.is_empty() && text.bytes().all(|byte| byte.is_ascii_digit())
 }
 
-/// A number that a spreadsheet has saved without its leading zeros is the same number.
-fn without_leading_zeros(field: &[u8]) -> &[u8] {
-    &field[field.iter().take_while(|&&byte| byte == b'0').count()..]
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -400,7 +365,7 @@ mod tests {
         const FULL: &str = "currency,life_cycle,step,reference";
         const QUOTE: &str = "sent_at,trace,terminal";
         for (columns, fields, flaw) in [
-            ("hold", "1,2,ID,", Flaw::Fields { found: 4, expected: 3 }),
+            ("hold", "1,2,ID,", Flaw::Fields { found: 6, expected: 5 }),
             ("hold", "4.11111E+15,2,ID", Flaw::Rounded("account")),
             ("hold", "1,12.50,ID", Flaw::Amount),
             ("hold", "1,-2,ID", Flaw::Amount),
@@ -412,9 +377,12 @@ mod tests {
             (FULL, "1,2,978,,P01,74", Flaw::NoId),
             (FULL, &format!("1,2,978,{:032},P01,74", 0), Flaw::NoId),
             ("hold", &format!("1,2,{:032}", 0), Flaw::NoId),
-            (FULL, "1,2,,ID,P01,74", Flaw::Missing("currency")),
-            (FULL, "1,2,978,ID,,74", Flaw::Missing("step")),
-            (FULL, "1,2,978,ID,P01,", Flaw::Missing("reference")),
+            (FULL, "1,2,,ID,P01,74", Flaw::NoCurrency),
+            (FULL, "1,2,978,ID,,74", Flaw::NoStep),
+            (FULL, "1,2,978,ID,P01,", Flaw::NoReference),
+            (FULL, "1,2,978,ID,P01,000", Flaw::NoReference),
+            ("hold,step,reference", "1,2,ID,,74", Flaw::NoStep),
+            ("hold,step,reference", "1,2,ID,P01,", Flaw::NoReference),
             (FULL, "1,2,EUR,ID,P01,74", Flaw::Currency),
             (FULL, &format!("1,2,978,{},P01,74", &ID[1..]), Flaw::Id("life_cycle")),
             (FULL, "1,2,978,ID,A01,74", Flaw::Step),
@@ -428,7 +396,20 @@ mod tests {
             (QUOTE, "1,2,0228120000,7,87654321.0", Flaw::Decimal("terminal")),
             (QUOTE, "1,2,0228120000,7,TERMINAL 1", Flaw::Terminal),
         ] {
-            assert_eq!(read(&format!("account,amount,{columns}\n{fields}\n")), [Err(flaw)], "{fields}");
+            let (more_columns, more_fields) =
+                if columns.contains("step") { ("", "") } else { (",step,reference", ",P01,74") };
+            let text = format!("account,amount,{columns}{more_columns}\n{fields}{more_fields}\n");
+            assert_eq!(read(&text), [Err(flaw)], "{fields}");
+        }
+    }
+
+    #[test]
+    fn a_header_without_a_step_or_a_reference_says_what_to_add() {
+        for (header, missing) in
+            [("account,amount,hold,reference", "step"), ("account,amount,hold,step", "reference")]
+        {
+            let error = Rows::new(format!("{header}\n").as_bytes(), UnixTime(0)).map(drop).unwrap_err();
+            assert!(error.to_string().contains(&format!("no column `{missing}`")), "{error}");
         }
     }
 }

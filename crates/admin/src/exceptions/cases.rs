@@ -7,8 +7,8 @@ use archive::{Archive, ArchiveError};
 use edge::Order;
 use types::feed::{Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, CardId, Choice, Event, EventClass, Exception, ExceptionKey, Outcome, RequestId,
-    Slot, UnixTime,
+    AccountId, Annotations, CardId, Choice, EventClass, Exception, ExceptionKey, Outcome, RequestId, Slot,
+    UnixTime,
 };
 
 use super::Sent;
@@ -37,10 +37,8 @@ pub struct Case {
     pub last_seen: UnixTime,
     /// No change up to this slot closes it, since the ledger may have lost those, and has refused it since.
     pub(super) doubted_through: Slot,
-    /// When it was last listed as `id_conflict`, if ever.
-    pub(super) conflict_slot: Option<Slot>,
-    /// When its choice was told of, if it has one.
-    pub(super) choice_slot: Option<Slot>,
+    /// Whether it has ever been listed as `id_conflict`.
+    pub(super) was_in_conflict: bool,
     /// What a person has chosen.
     pub resolution: Option<Choice>,
     /// Whether the shard of its account has done as chosen, and keeps the choice.
@@ -66,8 +64,9 @@ pub(super) struct Remedy {
 impl Case {
     /// Whether it is a row of a purchase that began under the last release.
     pub(super) fn is_earlier_row(&self) -> bool {
-        let Exception { event, reason, .. } = self.sent.exception;
-        let is_earlier = [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason);
+        let Exception { event, reason, ref note, .. } = self.sent.exception;
+        let is_earlier =
+            [Outcome::BEFORE_UPGRADE, Outcome::NO_PURCHASE_ID].contains(&reason) || !note.is_empty();
         event.class == EventClass::Row && (is_earlier || matches!(self.resolution, Some(Choice::Earlier(_))))
     }
 
@@ -93,11 +92,11 @@ impl Case {
     }
 
     /// The choice to apply it just as it was sent.
-    pub(crate) fn own_choice(&self) -> Choice {
+    pub(super) fn own_choice(&self) -> Choice {
         Choice::Purchase(self.sent.purchase, self.sent.exception.event.step)
     }
 
-    /// The ID under which a choice that is kept under its key posts it, if not as an event of a purchase that exists.
+    /// The ID under which release 0.3 posted it, if not as an event of a purchase that exists.
     pub(super) fn posting_id(&self) -> RequestId {
         RequestId::new(self.first_seen.millis(), self.key.0.into())
     }
@@ -159,7 +158,7 @@ impl Cases {
     }
 
     /// How many are open by the archive alone, in bounded memory. It stops counting at some tens of thousands. That of an unknown card
-    /// counts until a command that can read the card has [seen it closed](super::bind_choices_by_key).
+    /// counts until a command that can read the card has [seen it closed](super::tell_of_linked_cards).
     pub fn count_open(archive: &Archive) -> anyhow::Result<usize> {
         const AT_ONCE: usize = 50_000;
         let (mut count, mut after) = (0, None);
@@ -186,25 +185,6 @@ impl Cases {
             self.0.values().filter(|case| case.is_open && case.listed_as.is_none()).collect();
         open.sort_by_key(|case| case.first_seen);
         open
-    }
-
-    /// Whether a person has posted what may be another version of this row, since this was last listed as `id_conflict`.
-    pub(super) fn has_newer_rival(&self, case: &Case) -> bool {
-        let own = &case.sent.exception.event;
-        let is_rival = |it: &Event| {
-            (it.has_a_name() || own.has_a_name())
-                && it.class == own.class
-                && it != own
-                && cards::may_be_one_payment(it, own)
-        };
-        let mut others =
-            self.0.values().filter(|it| (it.account, it.sent.purchase) == (case.account, case.sent.purchase));
-        case.conflict_slot.is_some()
-            && others.any(|it| {
-                it.choice_slot > case.conflict_slot
-                    && it.resolution != Some(Choice::Dismiss)
-                    && is_rival(&it.sent.exception.event)
-            })
     }
 
     /// Whether the exception is closed, and so is whatever its resolution has become.
@@ -243,7 +223,7 @@ impl Cases {
         {
             if found.bound_on.is_none() || found.slot > case.doubted_through {
                 (case.resolution, case.is_bound) = (Some(found.choice), found.bound_on.is_some());
-                (case.account, case.choice_slot) = (found.bound_on.or(case.account), Some(found.slot));
+                case.account = found.bound_on.or(case.account);
             }
         }
     }
@@ -258,8 +238,7 @@ impl Cases {
             first_seen: time,
             last_seen: time,
             doubted_through: Slot(0),
-            conflict_slot: None,
-            choice_slot: None,
+            was_in_conflict: false,
             resolution: None,
             is_bound: false,
             account: sent.exception.card.is_none().then_some(sent.account),
@@ -273,9 +252,7 @@ impl Cases {
         if is_allowed(&sent) {
             case.doubted_through = case.doubted_through.max(unconfirmed_through.min(change.position.slot));
         }
-        if sent.exception.reason == Outcome::ID_CONFLICT {
-            case.conflict_slot = case.conflict_slot.max(Some(change.position.slot));
-        }
+        case.was_in_conflict |= sent.exception.reason == Outcome::ID_CONFLICT;
         if (is_allowed(&sent), time) > (is_allowed(&case.sent), case.last_seen) {
             (case.sent, case.last_seen) = (sent, time);
         }
@@ -298,20 +275,12 @@ impl Cases {
 
     /// A remedy that has become an exception itself is that one's business.
     pub(super) fn close(&mut self, is_wanted: fn(&Case) -> bool, archive: &Archive) -> anyhow::Result<()> {
-        Ok(self.close_by(is_wanted, |names| records(archive, names))?)
-    }
-
-    fn close_by(
-        &mut self,
-        is_wanted: fn(&Case) -> bool,
-        records: impl Fn(Vec<Name>) -> Result<BTreeMap<Name, Vec<Change>>, ArchiveError>,
-    ) -> Result<(), ArchiveError> {
         let keys = Vec::from_iter(self.0.values().filter(|case| is_wanted(case)).map(|case| case.key));
         for keys in keys.chunks(BATCH_KEYS) {
             let cases = keys.iter().map(|key| &self.0[key]);
             let remedies = Vec::from_iter(cases.filter_map(|it| Some((it.key, it.remedy(it.resolution)?))));
             let unbound = remedies.iter().filter(|(key, _)| !self.0[key].is_bound);
-            let records = records(unbound.map(|(_, it)| it.sent.name()).collect())?;
+            let records = records(archive, unbound.map(|(_, it)| it.sent.name()))?;
             for (key, remedy) in &remedies {
                 let record = records.get(&remedy.sent.name());
                 let successor = Some(remedy.sent.key()).filter(|it| it != key && self.0.contains_key(it));
@@ -329,23 +298,6 @@ impl Cases {
         done.for_each(|case| case.is_open = false);
         self.join_twins();
         Ok(())
-    }
-}
-
-#[cfg(test)]
-impl Cases {
-    /// What [`Self::read`] makes of an archive that has these changes.
-    pub(crate) fn in_feed(feed: &[Change], account_of: impl Fn(CardId) -> Option<AccountId>) -> Self {
-        let mut cases = Self(BTreeMap::new());
-        feed.iter().for_each(|change| cases.add(change, Slot(0)));
-        cases.take_choices(&standing(feed.iter().filter_map(ranked_choice).collect()));
-        for case in cases.0.values_mut() {
-            case.account = case.account.or(case.sent.exception.card.and_then(&account_of));
-        }
-        let record =
-            |name| (name, Vec::from_iter(feed.iter().filter(|it| (it.account, it.id) == name).cloned()));
-        cases.close_by(|_| true, |names| Ok(names.into_iter().map(record).collect())).unwrap();
-        cases
     }
 }
 

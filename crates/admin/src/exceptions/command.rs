@@ -1,17 +1,20 @@
 //! Sending the ledger's command that resolves an exception, with the archive's records where the ledger has forgotten its own.
 
+use std::collections::BTreeMap;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use archive::{Archive, ArchiveError, Settlement};
-use client::Reply;
+use client::{Decision, Reply};
 use types::{
-    AccountId, CardId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode, UpgradeState,
+    AccountId, Annotations, CardId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode,
+    UpgradeState,
 };
 
 use super::Case;
 use crate::bulk::{Sender, patiently};
+use crate::clear::account_of_each_shard;
 
 const BETWEEN_ATTEMPTS: Duration = Duration::from_millis(200);
 
@@ -35,6 +38,39 @@ pub fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
         |client, _, &it| client.send(UpgradeState::request(it, &mut [0; _])),
     )?;
     Ok(UpgradeState::from_balance(replies[0].decision.balance).is_finalized())
+}
+
+/// Has every shard decide each of these commands, which need no account. Returns all the answers.
+pub(super) fn send_to_every_shard(
+    sender: &mut Sender,
+    commands: &[(Resolving, Annotations)],
+) -> anyhow::Result<Vec<Decision>> {
+    let (mut reached, mut answers) = (BTreeMap::new(), Vec::new());
+    // A split may come between the search and the command.
+    while !commands.is_empty()
+        && let shards = account_of_each_shard(sender)?
+        && shards != reached
+    {
+        let to = |&account| commands.iter().map(move |(command, it)| (account, command.clone(), *it));
+        answers = send_as_is(sender, &Vec::from_iter(shards.values().flat_map(to)))?;
+        reached = shards;
+    }
+    Ok(answers)
+}
+
+/// Has each account's shard decide a command that needs no records.
+pub(super) fn send_as_is(
+    sender: &mut Sender,
+    commands: &[(AccountId, Resolving, Annotations)],
+) -> anyhow::Result<Vec<Decision>> {
+    let answers = sender.settle(
+        commands,
+        |_| 0,
+        |client, id, (account, command, annotations)| {
+            client.with_annotations(annotations).send(command.request(*account, id, &mut Vec::new()))
+        },
+    )?;
+    Ok(answers.into_iter().map(|it| it.decision).collect())
 }
 
 /// Has each case's shard do as chosen. The feed then has whichever choice stands.
@@ -88,12 +124,12 @@ pub(super) fn send_choices(
 
 impl Case {
     /// The command that makes this choice, without any records. A choice that stands already is not questioned again.
-    pub(crate) fn command(&self, mode: ResolvingMode, choice: Choice) -> Resolving {
+    pub(super) fn command(&self, mode: ResolvingMode, choice: Choice) -> Resolving {
         let resolution = Resolution { key: self.key, choice };
         let mut command = Resolving::new(mode, resolution, self.sent.purchase, &self.sent.exception);
-        command.knows_conflict |= self.resolution.is_some()
- // One reason hides the other, and the person has been told both.
- || (self.sent.exception.reason == Outcome::TOO_OLD && self.conflict_slot.is_some());
+        // One reason hides the other, and the person has been told both.
+        let is_both = self.sent.exception.reason == Outcome::TOO_OLD && self.was_in_conflict;
+        command.knows_conflict |= self.resolution.is_some() || is_both;
         command
     }
 }
@@ -133,6 +169,12 @@ impl Attempt<'_> {
             || reason == Outcome::TOO_OLD
             || self.case.resolution.is_some();
         match own.filter(|_| self.command.note == 0) {
+            // A shard that refuses it even with its record may lack a choice of release 0.3.
+            Some(Settlement::Send(late))
+                if is_vouched && refusal == Outcome::TOO_OLD && self.command.own_record.is_some() =>
+            {
+                (self.command.mode, self.command.own_record) = (ResolvingMode::Vouch, Some(late));
+            }
             Some(Settlement::Send(late)) => self.command.own_record = Some(late),
             Some(Settlement::Reply(Reply::Decided(_))) => {
                 // It has been applied as it was sent, which the feed is now to say.

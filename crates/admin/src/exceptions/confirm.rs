@@ -1,42 +1,15 @@
-//! Whether the rows that `clear` has left out have really been dealt with.
+//! Whether the rows that only the archive calls resolved have really been dealt with.
 //!
-//! Their resolutions are kept under their keys. Such a one is on the shard of its key, and its exception and its posting on that of their account. A loss can take either.
+//! A shard keeps no choice to apply a row as it was sent. Such a row is `too_old` once the archive has lost the start of its purchase.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
-use anyhow::{bail, ensure};
+use anyhow::ensure;
 use archive::Archive;
-use types::ExceptionKey;
 
 use super::catch_up::catch_up;
 use super::{Cases, Sent, record};
-use crate::bulk::{Sender, patiently};
-
-/// Fails if one of these exceptions is open. Each is of a row that was listed under several keys, and has been resolved under one. That may
-/// have been dismissed as the other's copy.
-pub fn confirm_closed(sender: &mut Sender, archive: &Archive, keys: &[ExceptionKey]) -> anyhow::Result<()> {
-    if keys.is_empty() {
-        return Ok(());
-    }
-    catch_up(sender, archive)?;
-    let cases = Cases::read(archive, || Ok(sender.clone()))?;
-    match keys.iter().find(|key| cases.0.get(key).is_some_and(|case| case.is_open)) {
-        Some(key) => {
-            bail!("a resolved row is also listed as exception {key}, which is open; resolve that too")
-        }
-        None => Ok(()),
-    }
-}
-
-/// The key of each exception that the archive has.
-pub fn listed_keys(archive: &Archive) -> anyhow::Result<HashSet<ExceptionKey>> {
-    let gather = |view: &archive::View| {
-        let mut keys = HashSet::new();
-        view.for_each_exception(|change| keys.extend(change.exception_key()))?;
-        Ok(keys)
-    };
-    Ok(patiently(|| archive.read(gather))?)
-}
+use crate::bulk::Sender;
 
 /// Fails unless each row's resolution has been carried out. Any that has not is then an open exception.
 pub fn confirm_resolved(sender: &mut Sender, archive: &Archive, rows: Vec<Sent>) -> anyhow::Result<()> {

@@ -67,19 +67,10 @@ impl Resolver<'_> {
         // An interrupted run has made its choices already.
         let begun = open.iter().filter_map(|case| Some((case.clone(), case.resolution?)));
         let begun = begun.filter(|(_, choice)| matches!(choice, Choice::Earlier(_)));
-        let endings = if self.is_finalized {
-            let mut endings = send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &choices)?;
-            for (case, choice) in begun {
-                endings.push(self.resolve_finalized(&case, choice)?);
-            }
-            endings
-        } else {
-            // Only the ledger can tell that a pending refund is from before the upgrade, and so that no gateway has made up its row.
-            choices
-                .retain(|(case, choice)| *choice == Choice::Dismiss || !case.sent.exception.event.is_refund);
-            choices.extend(begun);
-            self.choose_by_key(&choices)?
-        };
+        let mut endings = send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &choices)?;
+        for (case, choice) in begun {
+            endings.push(self.carry_out(&case, choice)?);
+        }
         let count = |is_it: fn(&&Choice) -> bool| endings.iter().flatten().filter(is_it).count() as u64;
         let (posted, dismissed) =
             (count(|it| matches!(it, Choice::Earlier(_))), count(|it| **it == Choice::Dismiss));
@@ -93,7 +84,7 @@ impl Resolver<'_> {
         let judged =
             rows.iter().zip(reads).zip(self.histories(rows)?).filter_map(|((&(_, case), read), history)| {
                 let statement = read.decision.statement()?;
-                let choice = judge(case, &statement, &history?, self.posting_id(case))?;
+                let choice = judge(case, &statement, &history?, self.sender.client().new_id())?;
                 let may_post = obstacle(&read.decision, case.sent.currency()).is_none();
                 (choice == Choice::Dismiss || may_post).then(|| (case.clone(), choice))
             });

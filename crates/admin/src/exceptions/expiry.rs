@@ -4,8 +4,8 @@ use anyhow::{bail, ensure};
 use archive::{Archive, ArchiveError, format_time};
 use types::UnixTime;
 
-use super::unfinalized::FINALIZE;
-use super::{Cases, bind_choices_by_key};
+use super::Cases;
+use super::binding::{FINALIZE, bind_choices_by_key};
 use crate::bulk::Sender;
 
 /// Fails if an open exception is from `before` this time, or a resolution that the shard of its account does not keep.

@@ -4,11 +4,13 @@
 //! one command on the shard of the exception's account, which checks it, moves the money and keeps it for good, or does nothing.
 //! An exception is closed once the archive has its resolution, or its event as it was sent.
 
+mod binding;
 mod by_key;
 mod cases;
 mod catch_up;
 mod command;
 mod confirm;
+mod dismissals;
 mod earlier;
 mod expiry;
 mod reasons;
@@ -16,17 +18,13 @@ mod resolve;
 mod sent;
 mod twins;
 mod unconfirmed;
-mod unfinalized;
 mod unknown_cards;
 
-pub use by_key::{bind_choices_by_key, tell_of_linked_cards};
-pub(crate) use by_key::{digests_by_key, finish_links, hand_over_dismissals, keep_dismissals};
+pub use binding::{complete_binding, tell_of_linked_cards};
 pub use cases::{Case, Cases};
 pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;
-pub(crate) use catch_up::catch_up;
-pub(crate) use command::is_finalized;
-pub(crate) use confirm::{confirm_closed, confirm_resolved, listed_keys};
+pub(crate) use confirm::confirm_resolved;
 pub use earlier::EarlierTally;
 pub use expiry::prepare_expiry;
 pub use reasons::explain;

@@ -7,7 +7,7 @@ use types::{Currency, Outcome};
 pub fn explain(reason: Outcome) -> &'static str {
     match reason {
         Outcome::ID_CONFLICT => {
-            "its ID and step have been used with another amount, type or reference, it was dismissed on another card, or without a step it may be an earlier row of its hold"
+            "its step or its reference has been used for another event, it was dismissed on an unknown card, or its purchase has had a row without a reference"
         }
         Outcome::NO_CURRENCY => "its account has no currency; set one, and send it again",
         Outcome::OTHER_CURRENCY => "its account has another currency; correct it, and send it again",
@@ -20,11 +20,16 @@ pub fn explain(reason: Outcome) -> &'static str {
             "it has no life-cycle ID; for a row from before the upgrade, see `clockwork resolve --earlier`"
         }
         Outcome::MAY_BE_CAPTURED => "its hold has a capture of another amount, which may be this payment",
+        Outcome::NO_SUCH_HOLD => {
+            "its account has not had that hold; correct the account or the hold, and send it again"
+        }
         Outcome::OUT_OF_RANGE => "it would take the balance out of its range",
         Outcome::TOO_OLD => {
             "the archive does not reach back to its purchase without a gap, so it may have been posted"
         }
-        Outcome::INVALID => "the ledger cannot take it, as when the time in its ID is yet to come",
+        Outcome::INVALID => {
+            "the ledger cannot take it, as when the time in its ID is yet to come, or a row lacks its step or its reference"
+        }
         Outcome::FORBIDDEN => "its sender was not allowed to send it, and may have made it up",
         Outcome::UNKNOWN => "it was resolved, but the archive no longer has its first record",
         Outcome::UNREADABLE => "its message could not be understood",

@@ -8,14 +8,13 @@ use types::{
     ResolvingMode, Step,
 };
 
-use super::by_key::{
-    bind_choices_by_key, digests_by_key, dismiss_linked_card, dismiss_unknown_card, hand_over_dismissals,
-};
+use super::binding::complete_binding;
+use super::by_key::digests_by_key;
 use super::cases::records;
 use super::catch_up::catch_up;
-use super::command::{Ending, is_finalized, send_choices};
+use super::command::{Ending, send_choices};
+use super::dismissals::{close_on_its_card, dismiss_unknown_card};
 use super::reasons::{is_lasting, is_mendable};
-use super::unfinalized::{FINALIZE, MAY_BE_REPEATED};
 use super::unknown_cards::applied_after_change_of_key;
 use super::{Case, Cases, explain, obstacle, record, resolutions};
 use crate::bulk::{Sender, patiently};
@@ -37,16 +36,14 @@ pub struct Resolver<'a> {
     pub(super) sender: Sender,
     pub(super) archive: &'a Archive,
     pub(super) cases: Cases,
-    pub(super) is_finalized: bool,
 }
 
 impl<'a> Resolver<'a> {
     /// Reads the exceptions. It fails if the archive is behind the ledger.
     pub fn new(mut sender: Sender, archive: &'a Archive) -> anyhow::Result<Self> {
-        let is_finalized = is_finalized(&mut sender)?;
+        complete_binding(&mut sender, archive)?;
         catch_up(&mut sender, archive)?;
-        bind_choices_by_key(archive, || Ok(sender.clone()))?;
-        Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive, is_finalized })
+        Ok(Self { cases: Cases::read(archive, || Ok(sender.clone()))?, sender, archive })
     }
 
     /// Does as wished, unless somebody has chosen otherwise. Returns the choice, with the ID under which it was posted.
@@ -54,7 +51,7 @@ impl<'a> Resolver<'a> {
         let wished = match wish {
             Wish::Dismiss => Choice::Dismiss,
             Wish::Purchase(purchase, step) => Choice::Purchase(purchase, step),
-            Wish::New => Choice::New(self.posting_id(self.case(key)?)),
+            Wish::New => Choice::New(self.sender.client().new_id()),
         };
         let mut case = self.with_choice_by_key(self.case(key)?.clone(), wished)?;
         let choice = match case.resolution {
@@ -63,32 +60,19 @@ impl<'a> Resolver<'a> {
             None => bail!(SENT_AGAIN),
         };
         if case.is_open && choice == Choice::Dismiss && case.account.is_none() {
-            ensure!(
-                self.is_finalized || is_lasting(case.sent.exception.reason),
-                "{MAY_BE_REPEATED}; {FINALIZE}"
-            );
             case.account = dismiss_unknown_card(&mut self.sender, &case.sent)?;
             case.is_open = case.account.is_some();
         }
         if !case.is_open {
             return Ok(choice);
         }
-        let ending = if self.is_finalized {
-            self.resolve_finalized(&case, choice)?
-        } else {
-            self.resolve_unfinalized(&case, choice)?
-        };
+        let ending = self.carry_out(&case, choice)?;
         expect_alike(&case, ending.map_err(|reason| anyhow!(refusal(choice, reason)))?, choice)
     }
 
     pub(super) fn case(&self, key: ExceptionKey) -> anyhow::Result<&Case> {
         let case = self.cases.0.get(&key);
         case.with_context(|| format!("the archive has no exception {key}; `clockwork exceptions` lists them"))
-    }
-
-    /// The ID for a posting of its own. Before finalizing, a repeat after a loss must come to the same.
-    pub(super) fn posting_id(&self, case: &Case) -> RequestId {
-        if self.is_finalized { self.sender.client().new_id() } else { case.posting_id() }
     }
 
     /// Adds the choice that the ledger keeps under the case's key, if the archive lacks it. Its digest can only confirm a guess.
@@ -136,8 +120,8 @@ impl<'a> Resolver<'a> {
             "nothing was done, since it is only about a pending refund; give a step from A01 to A99"
         );
         ensure!(
-            remedy.step != Step::UNNUMBERED || choice == case.own_choice(),
-            "nothing was done, since P00 is only for a row that has no step, under its own ID; give a step from P01 to P99"
+            !event.lacks_step_or_reference() && !event.has_a_name(),
+            "nothing was done, since only a row with a step and a reference can be posted; send it again with both, and --dismiss this one"
         );
         remedy.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
         let account = case.account.with_context(|| refusal(choice, Outcome::UNKNOWN_CARD))?;
@@ -182,10 +166,9 @@ impl<'a> Resolver<'a> {
                  dismiss that one first, or link its card, which makes the two one exception"
             );
         }
-        if self.is_finalized
-            && !is_lasting(case.sent.exception.reason)
+        if !is_lasting(case.sent.exception.reason)
             && case.account.is_none()
-            && case.conflict_slot.is_none()
+            && !case.was_in_conflict
             && let Some(account) = applied_after_change_of_key(self.archive, case)?
         {
             record(&mut self.sender, &[case.sent.clone().with_reason(Outcome::ID_CONFLICT)])?;
@@ -206,7 +189,7 @@ impl<'a> Resolver<'a> {
             Outcome::INVALID => Ok(event.check().is_ok()
                 && purchase.millis() < case.last_seen.millis() + cards::HOLD_LIFETIME_MILLIS),
             // The network may have given one ID to two purchases.
-            Outcome::ID_CONFLICT if !is_new || !self.is_finalized => Ok(false),
+            Outcome::ID_CONFLICT if !is_new => Ok(false),
             Outcome::MAY_BE_CAPTURED | Outcome::TOO_OLD | Outcome::ID_CONFLICT => {
                 let reach = |view: &View| Ok((view.coverage()?, view.unconfirmed_through()));
                 let (coverage, unconfirmed) = patiently(|| self.archive.read(reach))?;
@@ -230,16 +213,9 @@ impl<'a> Resolver<'a> {
         }
     }
 
-    pub(super) fn resolve_finalized(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Ending> {
-        let card = case.sent.exception.card.zip(case.account);
-        hand_over_dismissals(&mut self.sender, card, |purchase| purchase == case.sent.purchase)?;
+    pub(super) fn carry_out(&mut self, case: &Case, choice: Choice) -> anyhow::Result<Ending> {
         let chosen = [(case.clone(), choice)];
-        let ending =
-            if choice != Choice::Dismiss && case.resolution.is_none() && self.cases.has_newer_rival(case) {
-                Err(Outcome::POSTED_OTHERWISE)
-            } else {
-                send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0]
-            };
+        let ending = send_choices(&mut self.sender, self.archive, ResolvingMode::Apply, &chosen)?[0];
         match ending {
             // A choice that is kept under its key stands, whether it has been carried out before or cannot be.
             Err(reason) if case.resolution.is_some() && reason != Outcome::LEDGER_FULL => {
@@ -248,13 +224,11 @@ impl<'a> Resolver<'a> {
                 let ending = send_choices(&mut self.sender, self.archive, ResolvingMode::Keep, &chosen)?[0];
                 failure.map_or(Ok(ending), Err)
             }
-            Err(Outcome::POSTED_OTHERWISE)
-                if case.sent.exception.note.is_empty() && !matches!(choice, Choice::Earlier(_)) =>
-            {
+            Err(Outcome::POSTED_OTHERWISE) if !matches!(choice, Choice::Earlier(_)) => {
                 record(&mut self.sender, &[case.sent.clone().with_reason(Outcome::ID_CONFLICT)])?;
                 bail!(
-                    "nothing was done, since a row that may be this very payment has been posted or resolved, as from another version \
-                     of its file; it is now listed as `id_conflict`, so --dismiss it if it is a copy, or choose again if it is another payment"
+                    "nothing was done, since it has been dismissed before, or a row that may be this very payment has been posted or \
+                     resolved; it is now listed as `id_conflict`, so --dismiss it if it is a copy, or choose again if it is another payment"
                 )
             }
             // Whoever chooses again must know why it cannot be applied now, or that it may have been.
@@ -265,18 +239,15 @@ impl<'a> Resolver<'a> {
                 record(&mut self.sender, &[case.sent.clone().with_reason(reason)])?;
                 Ok(Err(reason))
             }
-            Ok(Choice::Dismiss) => {
-                if let Some((card, _)) = card {
-                    dismiss_linked_card(&mut self.sender, card, &case.sent)?;
-                }
-                Ok(ending)
+            Ok(Choice::Dismiss) if let Some(card) = case.sent.exception.card => {
+                close_on_its_card(&mut self.sender, card, &case.sent).map(|()| ending)
             }
             ending => Ok(ending),
         }
     }
 
     /// Makes an exception of a remedy that has failed although its choice stands. Returns what to tell the person.
-    pub(super) fn leave_successor(
+    fn leave_successor(
         &mut self,
         case: &Case,
         choice: Choice,
@@ -305,6 +276,9 @@ fn refusal(choice: Choice, reason: Outcome) -> String {
         (Choice::New(_), Outcome::MAY_BE_CAPTURED) => {
             "a gateway may still capture this payment from the row's hold, and it would be posted twice; give that hold as --purchase \
              with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
+        }
+        (Choice::Purchase(..), Outcome::UNKNOWN_HOLD) => {
+            "its account has had no purchase and no hold with that ID; check the ID, or give --new for a purchase of its own"
         }
         (_, Outcome::ALREADY_POSTED) => {
             "that step has just such an event already; give a free step, or --dismiss if this is its copy"

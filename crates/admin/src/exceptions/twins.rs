@@ -12,7 +12,7 @@ use super::{Case, Cases};
 
 impl Case {
     /// Whether an account may take both for one event.
-    fn may_be(&self, other: &Self) -> bool {
+    pub(super) fn may_be(&self, other: &Self) -> bool {
         let event = |it: &Self| (it.sent.purchase, it.sent.exception.event, it.sent.exception.note_digest());
         let currency = |it: &Self| it.sent.currency().filter(|_| !it.sent.exception.event.is_full_reversal());
         let may_mean = |it: &Self, named: &Self| {

@@ -3,9 +3,7 @@
 //! The exception has the card's ID under the key that was newest then. If the key is changed before the card is linked, the link has
 //! another ID, and only the card's number leads from one to the other. So a command that has the number leaves a *forwarding link*.
 //!
-//! Two more such links have the halves of the new ID, which must learn of a later dismissal.
-//!
-//! Each is under an ID of its own. Under the old ID itself, an edge with an outdated key would find the card without its block.
+//! That is under an ID of its own. Under the old ID itself, an edge with an outdated key would find the card without its block.
 //!
 //! An edge or a program that links a card has no list of exceptions, and leaves none. Only the event itself then leads to the account.
 
@@ -13,12 +11,12 @@ use std::collections::{BTreeSet, HashSet};
 use std::time::Duration;
 
 use anyhow::ensure;
-use archive::{Archive, Place, Query, View};
+use archive::{Archive, Query, View};
 use client::CardKey;
 use types::{AccountId, CardId, Fact, Outcome, UnixTime};
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Case, Sent, await_archive, bind_choices_by_key, finish_links};
+use super::{Case, Sent, await_archive};
 use crate::bulk::{Sender, patiently};
 use crate::link::find_cards;
 
@@ -28,10 +26,7 @@ const MOST_LAG: Duration = Duration::from_secs(3_600);
 
 /// The cards of the archive's exceptions.
 #[derive(Debug, Default)]
-pub struct UnknownCards {
-    cards: HashSet<CardId>,
-    archive: Option<Place>,
-}
+pub struct UnknownCards(HashSet<CardId>);
 
 impl UnknownCards {
     /// It reads nothing unless `key` has been changed.
@@ -46,35 +41,33 @@ impl UnknownCards {
             view.for_each_exception(|change| {
                 cards.extend(Sent::of(change).and_then(|it| it.exception.card))
             })?;
-            Ok(Self { cards, archive: Some(archive.place().clone()) })
+            Ok(Self(cards))
         };
         Ok(patiently(|| archive.read(gather))?)
     }
 
     /// Whether there is nothing to forward.
     pub fn is_empty(&self) -> bool {
-        self.cards.is_empty()
+        self.0.is_empty()
     }
 
-    /// Leaves a forwarding link for each of them that is among these cards' numbers, and has been linked. Its account then gets its dismissals.
+    /// Leaves a forwarding link for each of them that is among these cards' numbers, and has been linked.
     pub fn forward(
         &self,
         sender: &mut Sender,
         key: &CardKey,
         numbers: impl IntoIterator<Item = u64>,
     ) -> anyhow::Result<()> {
-        let Some(archive) = self.archive.as_ref().filter(|_| !self.is_empty()) else { return Ok(()) };
-        let unknown_ids = |number| key.card_ids(number).filter(|card| self.cards.contains(card));
+        if self.is_empty() {
+            return Ok(());
+        }
+        let unknown_ids = |number| key.card_ids(number).filter(|card| self.0.contains(card));
         let numbers = BTreeSet::from_iter(numbers.into_iter().filter(|&it| unknown_ids(it).next().is_some()));
-        let (numbers, mut renamed, mut wanted) = (Vec::from_iter(numbers), Vec::new(), Vec::new());
+        let (numbers, mut wanted) = (Vec::from_iter(numbers), Vec::new());
         for (&number, found) in numbers.iter().zip(find_cards(sender, key, &numbers)?) {
             let Some(link) = found.link else { continue };
-            for card in unknown_ids(number).filter(|&card| card != found.id) {
-                renamed.push((card, found.id));
-                wanted.push((forwarding_id(card), link.account));
-                wanted
-                    .extend(halves_ids(card).into_iter().zip([found.id.key(), AccountId(found.id.check())]));
-            }
+            let former = unknown_ids(number).filter(|&card| card != found.id);
+            wanted.extend(former.map(|card| (forwarding_id(card), link.account)));
         }
         let answers = sender.settle(
             &wanted,
@@ -88,10 +81,7 @@ impl UnknownCards {
                 "the ledger cannot give an exception its card's account, as it answers `{outcome}`"
             );
         }
-        if !wanted.is_empty() {
-            bind_choices_by_key(&Archive::at(archive.clone()), || Ok(sender.clone()))?;
-        }
-        finish_links(sender, renamed)
+        Ok(())
     }
 }
 
@@ -100,13 +90,6 @@ pub(super) fn accounts_of(sender: &mut Sender, cards: &[CardId]) -> anyhow::Resu
     let ids = Vec::from_iter(cards.iter().flat_map(|&card| [card, forwarding_id(card)]));
     let reads = sender.settle(&ids, |_| 0, |client, _, &card| client.read_card(card))?;
     Ok(reads.chunks(2).map(|both| both.iter().find_map(|it| Some(it.decision.card()?.account))).collect())
-}
-
-/// The ID under which the card has been linked instead, if a command has forwarded it.
-pub(super) fn newer_id(sender: &mut Sender, card: CardId) -> anyhow::Result<Option<CardId>> {
-    let reads = sender.settle(&halves_ids(card), |_| 0, |client, _, &it| client.read_card(it))?;
-    let half = |index: usize| reads[index].decision.card().map(|it| u128::from(it.account.0));
-    Ok(half(0).zip(half(1)).map(|(low, high)| CardId(high << 64 | low)))
 }
 
 /// An account that has had this very event, if the card key has changed since its card was unknown. It then reads all changes since.
@@ -140,11 +123,6 @@ fn has_key_changed(view: &View, since: UnixTime) -> Result<bool, archive::Archiv
         }
     }
     Ok(false)
-}
-
-fn halves_ids(card: CardId) -> [CardId; 2] {
-    let low = forwarding_id(forwarding_id(card));
-    [low, forwarding_id(low)]
 }
 
 fn forwarding_id(card: CardId) -> CardId {

@@ -106,9 +106,9 @@ impl Client {
         self.instruct(account, id, Instruction::CloseAccount)
     }
 
-    /// Gives a new card to an account, which is not checked to exist. The account learns what was dismissed while the card was unknown.
+    /// Gives a new card to an account, which is not checked to exist.
     pub fn link_card(&self, card: CardId, id: RequestId, account: AccountId) -> Pending {
-        self.link_card_known_as(card, vec![card], id, account)
+        self.send(CardRequest::Link(account).request(card, id, &mut [0; 8]))
     }
 
     /// Marks a card as blocked. It still leads to its account.

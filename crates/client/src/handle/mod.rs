@@ -2,7 +2,6 @@
 
 mod cards;
 mod clearing;
-mod dismissals;
 mod pending;
 mod purchases;
 mod worker;

@@ -36,13 +36,6 @@ impl Pending {
         })
     }
 
-    /// The reply of a `task` that awaits only other such replies. Whichever thread delivers one takes the task's next step.
-    pub(super) fn of(task: impl Future<Output = Reply> + Send + 'static) -> Self {
-        let (pending, deliver) = Self::new();
-        Arc::new(Task(Mutex::new(Some(Box::pin(async { deliver(task.await) }))))).wake();
-        pending
-    }
-
     /// Whether the request has ended, so that [`Pending::wait`] would not block.
     pub fn is_ready(&self) -> bool {
         lock(&self.0).reply.is_some()
@@ -75,15 +68,6 @@ impl Future for Pending {
         }
         handover.waker = Some(context.waker().clone());
         Poll::Pending
-    }
-}
-
-struct Task(Mutex<Option<Pin<Box<dyn Future<Output = ()> + Send>>>>);
-
-impl Wake for Task {
-    fn wake(self: Arc<Self>) {
-        let (waker, mut task) = (Waker::from(Arc::clone(&self)), lock(&self.0));
-        task.take_if(|it| it.as_mut().poll(&mut Context::from_waker(&waker)).is_ready());
     }
 }
 

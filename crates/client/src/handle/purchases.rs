@@ -25,9 +25,4 @@ impl Client {
     pub fn resolve(&self, id: RequestId, resolution: Resolution) -> Pending {
         self.send(resolution.request(None, id, &mut Vec::new()))
     }
-
-    /// Writes a copy of a choice to the feed of `account`'s shard, where no loss can take it without what is then posted.
-    pub fn copy_resolution(&self, account: AccountId, id: RequestId, resolution: Resolution) -> Pending {
-        self.send(resolution.request(Some(account), id, &mut Vec::new()))
-    }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use admin::backup::Backup;
 use admin::bulk::Sender;
-use admin::exceptions::{Cases, await_archive, bind_choices_by_key};
+use admin::exceptions::{Cases, await_archive, complete_binding};
 use anyhow::{Context, ensure};
 use archive::{Archive, Limits, Options, Place, Status, Writer};
 use client::feed::Sources;
@@ -118,7 +118,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let &Args { until_now, accept_gap, .. } = args;
     let options = Options { until_now, accept_gap, confirms: is_awaited(&cluster, &place) };
-    if args.after_restore && !until_now {
+    let binds = args.after_restore || accept_gap;
+    if binds && !until_now {
         let (cluster, place) = (cluster.clone(), place.clone());
         thread::Builder::new().name("resolutions".into()).spawn(move || {
             let archive = Archive::at(place).of_cluster(cluster.id);
@@ -129,7 +130,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         })?;
     }
     archive::follow(writer, cluster.id, &sources, options, || stop.is_asked())?;
-    if args.after_restore && until_now {
+    if binds && until_now {
         let is_bound = AtomicBool::new(false);
         let follow_meanwhile = || {
             let (writer, options) =
@@ -139,7 +140,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             })
         };
         thread::scope(|scope| {
-            // If there is any to bind, the archive must keep up with the ledger for that.
+            // The archive must keep up with the ledger for that.
             bind_restored_resolutions(&Archive::at(place.clone()).of_cluster(cluster.id), || {
                 Books::sender(&cluster, RATE).inspect(|_| _ = scope.spawn(follow_meanwhile))
             });
@@ -149,17 +150,14 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-/// A restored cluster is never finalized, although its backup may be from before the shards kept their resolutions.
+/// A shard that is restored from an earlier release's backup waits for the archive's resolutions.
 fn bind_restored_resolutions(archive: &Archive, connect: impl FnOnce() -> anyhow::Result<Sender>) {
-    let why = match bind_choices_by_key(archive, connect) {
-        Ok(waiting) if waiting.is_empty() => return,
-        Ok(_) => "`account_memory` is full".into(),
-        Err(error) => format!("{error:#}"),
-    };
-    tracing::warn!(
-        "the shards may not heed the backup's resolutions yet: {why}; run `clockwork upgrade --finalize` where an issuer's \
-         certificate is"
-    );
+    if let Err(error) = connect().and_then(|mut sender| complete_binding(&mut sender, archive)) {
+        tracing::warn!(
+            "{error:#}; if the cluster was restored from an earlier release's backup, its shards refuse the events of earlier purchases \
+             until you run `clockwork upgrade --finalize` where an issuer's certificate is"
+        );
+    }
 }
 
 /// The backup at `name`, if the cluster was restored from it. Another would be passed over, and nothing be taken out.

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 
 use admin::bulk::again_if_outrun;
 use admin::clear::{Assurances, Clearing, Poster, RowType, Summary};
-use admin::exceptions::bind_choices_by_key;
+use admin::exceptions::complete_binding;
 use anyhow::{Context, ensure};
 
 use super::exceptions::{Books, currency};
@@ -17,8 +17,8 @@ use crate::progress::Progress;
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "The header names the columns: account or card, amount, currency, life_cycle, step and reference, and \
-    any of type, retrieval_number, merchant and category. A row for a plain hold has `hold` instead of the ID, the step and \
-    the reference. After an interruption or a correction, run the whole file again: no row is posted twice. It exits with 1 \
+    any of type, retrieval_number, merchant and category. A row for a plain hold has `hold` instead of life_cycle. \
+    After an interruption or a correction, run the whole file again: no row is posted twice. It exits with 1 \
     if any row has become an exception."
 )]
 pub struct Args {
@@ -49,7 +49,7 @@ pub struct Args {
     /// Post the lines that are right even if others are malformed
     #[arg(long)]
     skip_errors: bool,
-    /// Requests a second. A row takes two, two more if it needs the archive, and two more if it names a card
+    /// Requests a second. A row takes one, two more if it needs the archive, and one more for each card key if it names a card
     #[arg(long, value_name = "R", default_value = "750000")]
     rate: NonZero<u32>,
     /// Print the totals as one JSON object
@@ -92,7 +92,7 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let check = args.long_numbers.check(&cluster, args.card_key.as_deref());
     clearing.long_accounts.ensure_no_cards(&check, &mut sender)?;
     if !args.dry_run {
-        bind_choices_by_key(&archive, || Ok(sender.clone()))?;
+        complete_binding(&mut sender, &archive)?;
     }
     let poster = Poster::new(sender, &archive, card_key.as_ref())?;
     let report = args.report.clone().unwrap_or_else(|| args.file.with_added_extension("report"));

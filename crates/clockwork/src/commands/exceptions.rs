@@ -93,6 +93,8 @@ struct Item<'a> {
     copies: u64,
     /// The options of a `resolve` that was interrupted.
     unfinished: Option<String>,
+    /// Whether a person has dismissed just this event, on another card or account or under another card key.
+    dismissed_before: bool,
 }
 
 #[derive(Serialize)]
@@ -120,7 +122,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     }
     let cases = Cases::read(&archive, || Books::sender(&cluster, RATE))?;
     let open = cases.open();
-    args.show("exceptions", &Vec::from_iter(open.iter().copied().map(Item::of_case)), since, through);
+    let dismissed = cases.dismissed_before(&archive, || Books::sender(&cluster, RATE))?;
+    let items = open.iter().map(|case| Item::of_case(case, dismissed.contains(&case.key)));
+    args.show("exceptions", &Vec::from_iter(items), since, through);
     if !args.json {
         let reasons =
             std::collections::BTreeSet::from_iter(open.iter().map(|case| case.sent.exception.reason.0));
@@ -189,7 +193,7 @@ fn totals<'a>(items: &'a [Item]) -> Vec<Total<'a>> {
 }
 
 impl<'a> Item<'a> {
-    fn of_case(case: &'a Case) -> Self {
+    fn of_case(case: &'a Case, dismissed_before: bool) -> Self {
         let Exception { event, reason, card, note } = &case.sent.exception;
         let Annotations { currency, merchant, retrieval_number, .. } = case.sent.annotations.get();
         Self {
@@ -210,6 +214,7 @@ impl<'a> Item<'a> {
             author: author_of(case.sent.annotations.get()),
             copies: case.copies,
             unfinished: case.resolution.map(option),
+            dismissed_before,
         }
     }
 
@@ -233,6 +238,7 @@ impl<'a> Item<'a> {
             author: author_of(posting.annotations.get()),
             copies: 1,
             unfinished: None,
+            dismissed_before: false,
         }
     }
 
@@ -260,6 +266,7 @@ impl<'a> Item<'a> {
                 self.note,
                 &author.unwrap_or_default(),
                 &unfinished.unwrap_or_default(),
+                if self.dismissed_before { "(dismissed before)" } else { "" },
             ]),
         ]
     }

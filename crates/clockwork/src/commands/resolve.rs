@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use admin::exceptions::{EarlierTally, Resolver, Wish};
 use anyhow::ensure;
 use serde_json::json;
-use types::{Choice, ExceptionKey, Malformed, RequestId, Step};
+use types::{Choice, ExceptionKey, RequestId, Step};
 
 use super::exceptions::{Books, RATE};
 use super::request::parse_id;
@@ -26,8 +26,8 @@ pub struct Args {
     /// Apply it to the purchase with this life-cycle ID
     #[arg(long, value_name = "ID", value_parser = parse_id, requires = "step")]
     purchase: Option<RequestId>,
-    /// As this step of that purchase, such as P02. A row without a step has P00 as its own
-    #[arg(long, value_name = "STEP", value_parser = parse_step, requires = "purchase", conflicts_with_all = ["dismiss", "new", "earlier"])]
+    /// As this step of that purchase, such as P02
+    #[arg(long, value_name = "STEP", requires = "purchase", conflicts_with_all = ["dismiss", "new", "earlier"])]
     step: Option<Step>,
     /// Close it without moving money
     #[arg(long)]
@@ -42,11 +42,6 @@ pub struct Args {
     /// Print one JSON object
     #[arg(long)]
     json: bool,
-}
-
-/// It takes every step that `clockwork exceptions` shows.
-fn parse_step(text: &str) -> Result<Step, Malformed> {
-    if text == Step::UNNUMBERED.to_string() { Ok(Step::UNNUMBERED) } else { text.parse() }
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {

@@ -118,8 +118,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let cluster = args.cluster.load()?;
         let nodes = select(&cluster, args.name.iter().map(String::as_str))? & cluster.grid.nodes();
         ensure!(!nodes.is_empty(), "a spare starts with an empty folder; name a node");
+        // No option has a part in this, since every host must make the same folders.
+        let keeps_archive = cluster.archive.is_some() || cluster.archiver.is_some();
         (
-            backup.restore(&cluster, nodes, args.currency)?,
+            backup.restore(&cluster, nodes, args.currency, keeps_archive)?,
             format!("Restored {}, which can now start.", names(&cluster, nodes)),
         )
     };
@@ -170,6 +172,7 @@ impl Args {
         )?;
         let window = Override::new("retry_window_millis", old.retry_window_millis);
         let archive = self.notice.place_for_new_file()?.map(|place| Override::new("archive", place));
+        let keeps_archive = archive.is_some();
         let overrides = [&[window], archive.as_slice(), &self.overrides[..]].concat();
         let layout = Layout::for_development(grid, folder, &overrides)?.without_configuration();
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
@@ -178,7 +181,7 @@ impl Args {
         if let Some(gone) = gone {
             tracing::info!("{}", gone.bequeath(cluster)?);
         }
-        let rebuilt = backup.restore(cluster, grid.nodes(), self.currency)?;
+        let rebuilt = backup.restore(cluster, grid.nodes(), self.currency, keeps_archive)?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;
         Ok(rebuilt)

@@ -2,10 +2,10 @@
 
 use std::ops::Range;
 use std::time::{Duration, UNIX_EPOCH};
-use std::{env, fs, thread};
+use std::{fs, thread};
 
 use harness::Layout;
-use harness::rig::{Harness, Release};
+use harness::rig::Harness;
 use rustix::process::Signal;
 use types::{
     AccountId, Annotations, Choice, Currency, Event, EventClass, Grid, Lineage, Outcome, RequestId,
@@ -13,7 +13,7 @@ use types::{
 };
 
 use crate::backup::SMALL;
-use crate::support::{BINARY, Background, CommandLine, PAIR, clockwork, eventually};
+use crate::support::{Background, CommandLine, PAIR, clockwork, eventually};
 
 const OPENING: i64 = 1_000_000;
 const CARDS: [&str; 2] = ["4111111111111111", "5105105105105100"];
@@ -45,7 +45,7 @@ pub fn taken(harness: &Harness, account: u64) -> i64 {
 pub fn sales(rows: Range<u64>, accounts: u64, age: Duration) -> String {
     let millis = (UNIX_EPOCH.elapsed().unwrap() - age).as_millis() as u64;
     let row = |row: u64| {
-        format!("{},1,978,{:032x},P01,{row}\n", 1 + row % accounts, RequestId::new(millis, row.into()).0)
+        format!("{},1,978,{:032x},P01,7{row}\n", 1 + row % accounts, RequestId::new(millis, row.into()).0)
     };
     format!("account,amount,currency,life_cycle,step,reference\n{}", String::from_iter(rows.map(row)))
 }
@@ -208,6 +208,9 @@ fn a_dismissed_row_of_an_unknown_card_is_not_posted_after_a_change_of_key() {
 
     harness.run("card change-key --card-key key").exits(0);
     link(CARDS[0]);
+    harness.run("clear day.csv --card-key key").says("`id_conflict`").exits(1);
+    harness.run("exceptions").says("(dismissed before)").exits(0);
+    harness.run(&format!("resolve {} --dismiss", open_keys(&harness)[0])).exits(0);
     harness.run("clear day.csv --card-key key").exits(0);
     assert_eq!(taken(&harness, 1), 0);
 }
@@ -218,7 +221,7 @@ fn issuer(harness: &Harness) -> client::Client {
     })
 }
 
-/// Leaves what a `resolve` leaves that is killed after its first step, on a cluster that is not finalized.
+/// Leaves what the `resolve` of release 0.3 leaves if it is killed after its first step.
 fn keep_by_key(harness: &Harness, key: &str, choice: Choice) {
     let client = issuer(harness);
     let resolution = Resolution { key: key.parse().unwrap(), choice };
@@ -232,7 +235,7 @@ fn a_resolution_that_was_interrupted_stays_open_until_it_is_run_again() {
     let (harness, _archiver) = started(Layout::small(PAIR), 1);
     let day = sales(0..1, 1, NEW);
     write(&harness, "day.csv", &day);
-    write(&harness, "other.csv", day.replace(",1,978,", ",10,978,"));
+    write(&harness, "other.csv", day.replace(",1,978,", ",10,978,").replace(",P01,7", ",P01,8"));
     harness.run("clear day.csv").exits(0);
     harness.run("clear other.csv").exits(1);
     let key = open_keys(&harness).remove(0);
@@ -251,48 +254,6 @@ fn a_resolution_that_was_interrupted_stays_open_until_it_is_run_again() {
 }
 
 #[test]
-fn resolutions_from_before_an_upgrade_is_finalized_bind_every_sender_afterward() {
-    let layout = Layout::small(Grid::new(2, 2)).with_feed().set("archive", "archive");
-    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
-    let mut harness =
-        Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
-    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
-    harness.kill_everything();
-    for process in harness.local().processes() {
-        harness.install(process, Release::New);
-    }
-    harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
-    let _archiver = Background::start(harness.path(), "archive --to archive");
-    let open = |account| {
-        harness.decide(&format!("open --account {account} --balance {OPENING} --currency 978")).exits(0)
-    };
-    open(1);
-    let day = sales(0..2, 2, NEW);
-    write(&harness, "day.csv", &day);
-    write(&harness, "other.csv", day.replace("\n1,1,", "\n1,10,"));
-    harness.run("clear day.csv").says("`no_account`").exits(1);
-    harness.run("clear other.csv").says("`id_conflict`").exits(1);
-    let [no_account, conflict] = &open_keys(&harness)[..] else { panic!("two exceptions are open") };
-    harness.run(&format!("resolve {conflict} --new")).exits(0);
-    harness.run(&format!("resolve {no_account} --dismiss")).fails_with("upgrade --finalize");
-    keep_by_key(&harness, no_account, Choice::Dismiss);
-    assert_eq!(open_keys(&harness).len(), 0);
-
-    eventually("the finalizing", || (harness.run("upgrade --finalize").code == Some(0)).then_some(()));
-    open(2);
-    let purchase = RequestId(u128::from_str_radix(day.split(',').nth_back(2).unwrap(), 16).unwrap());
-    let row = Event::new(Step::P01, EventClass::Row, 1).digesting("1").ending_hold_unless(false);
-    let client = issuer(&harness)
-        .with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
-    let is_its_answer = |it: &Outcome| [Outcome::OK, Outcome::RESOLVED].contains(it);
-    let outcome = eventually("an answer", || {
-        Some(client.event(AccountId(2), purchase, row).wait().outcome()).filter(is_its_answer)
-    });
-    harness.run("clear other.csv").exits(0);
-    assert_eq!((outcome, taken(&harness, 1), taken(&harness, 2)), (Outcome::RESOLVED, 11, 0));
-}
-
-#[test]
 fn a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the_restore() {
     let (old, archiver) = started(Layout::small(PAIR), 1);
     let day = sales(1..2, 2, NEW);
@@ -308,7 +269,7 @@ fn a_dismissal_that_a_backup_has_only_under_its_key_binds_every_sender_after_the
     let new = Harness::restored(&old.path().join("new"));
     new.run("archive --to ../archive --after-restore --until-now").exits(0);
     let purchase = RequestId(u128::from_str_radix(day.split(',').nth_back(2).unwrap(), 16).unwrap());
-    let row = Event::new(Step::P01, EventClass::Row, 1).digesting("1").ending_hold_unless(false);
+    let row = Event::new(Step::P01, EventClass::Row, 1).digesting("71").ending_hold_unless(false);
     let client = issuer(&new)
         .with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
     let may_pass = [Outcome::UNKNOWN, Outcome::UNAVAILABLE, Outcome::OVERLOADED];
@@ -325,7 +286,7 @@ fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {
     let (mut harness, _archiver) = started(Layout::small(Grid::new(2, 2)), ROWS);
     let day = sales(0..ROWS, ROWS, NEW);
     write(&harness, "day.csv", &day);
-    write(&harness, "others.csv", day.replace(",1,978,", ",10,978,"));
+    write(&harness, "others.csv", day.replace(",1,978,", ",10,978,").replace(",P01,7", ",P01,8"));
     harness.run("clear day.csv").exits(0);
     let clear_and_resolve = |harness: &Harness, choice: &str| {
         harness.run("clear others.csv").exits(1);
@@ -338,7 +299,11 @@ fn resolved_rows_are_posted_once_after_one_shard_has_lost_its_part_of_them() {
     };
     harness.lose_what(|harness| {
         let other = RequestId::new(UNIX_EPOCH.elapsed().unwrap().as_millis() as u64, 1 << 60);
-        clear_and_resolve(harness, &format!("--purchase {:032x} --step P01", other.0));
+        let other = format!("{:032x}", other.0);
+        for account in 1..=ROWS {
+            harness.decide(&format!("authorize --account {account} --amount {} --id {other}", 2 * OPENING));
+        }
+        clear_and_resolve(harness, &format!("--purchase {other} --step P02"));
         harness.run("clear others.csv").exits(0);
     });
     // Until the archive is repaired, a run may only be able to say that it must be run again.

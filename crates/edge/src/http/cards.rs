@@ -111,15 +111,7 @@ async fn link_card(caller: Caller, id: Key, Body(body): Body<Link>) -> Result<An
         Reply::Decided(read) if read.is_ok() => {
             cards.register(body.number.0, caller.client()).await.map_err(Problem::of)?;
             let card = card_of(&caller, body.number).await?;
-            let answer = ask_about(&caller, card, id.0, CardRequest::Link(account)).await;
-            let ids = cards.key().card_ids(body.number.0).collect();
-            // A retry gets the link's first answer, and finishes it.
-            if !matches!(answer, Answer::Undecided(_))
-                && caller.client().finish_link(card.0, ids).await.is_err()
-            {
-                return Ok(Answer::new(Kind::LINK_CARD, Reply::Unknown));
-            }
-            answer
+            ask_about(&caller, card, id.0, CardRequest::Link(account)).await
         }
         // The link has not been sent, so it is neither decided nor in doubt.
         Reply::Decided(read) => Answer::new(Kind::READ, Reply::Refused(read.outcome)),

@@ -76,7 +76,8 @@ struct NewEvent {
     /// Whether the rest of the hold stays held after this advice or row, for further presentments.
     #[serde(default)]
     keep_hold: bool,
-    /// Any text that a repeat must repeat, such as a row's acquirer reference number. Only its hash is kept.
+    /// Any text that a repeat must repeat. A row must have its acquirer reference number here, and a purchase posts each such number
+    /// once. Only its hash is kept.
     #[serde(default)]
     digest: String,
     #[serde(default)]
@@ -145,11 +146,7 @@ async fn event_by_card(
     let refusal = match find_by_id(&caller, card).await {
         Ok(linked) => {
             let order = body.on(Account(linked.account.0), id).order(linked.is_blocked);
-            let answer = match exceptions::heed_dismissal(&caller, vec![card], &order).await {
-                Ok(()) => ask(&caller, order).await,
-                Err(refusal) => Answer::new(Kind::EVENT, Reply::Refused(refusal)),
-            };
-            return answer.on_account(linked.account);
+            return ask(&caller, order).await.on_account(linked.account);
         }
         Err(refusal) => refusal,
     };

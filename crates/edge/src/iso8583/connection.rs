@@ -124,14 +124,6 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
     if let Deed::Report(exception) = &task.deed {
         return exceptions::record(caller, &order, exception.reason).await.into();
     }
-    if let Some((cards, number)) =
-        caller.cards().zip(task.card).filter(|_| task.exception_without_account().is_some())
-    {
-        let ids = cards.key().card_ids(number).collect();
-        if let Err(refusal) = exceptions::heed_dismissal(caller, ids, &order).await {
-            return Reply::Refused(refusal).into();
-        }
-    }
     let currency = match read_currency(task, card.account, caller).await {
         Ok(currency) => currency,
         Err(refusal) => return Reply::Refused(refusal).into(),
@@ -195,16 +187,6 @@ async fn refuse_unknown_card(task: &Task, card: CardId, caller: &Caller) -> Repl
         return Reply::Refused(Outcome::UNKNOWN_CARD);
     };
     let exception = Exception { card: task.card.map(|_| card), ..exception };
-    if let Some((cards, number)) = caller.cards().zip(task.card) {
-        // The ledger knows of a dismissal under the ID that it is given.
-        let others = cards.key().card_ids(number).filter(|&it| it != card).collect();
-        let currency = task.annotations.get().currency;
-        match exceptions::is_dismissed(caller, others, (task.purchase, currency), &exception).await {
-            Ok(false) => {}
-            Ok(true) => return Reply::Refused(Outcome::RESOLVED),
-            Err(refusal) => return Reply::Refused(refusal),
-        }
-    }
     let order = Order::exception(card.key(), task.purchase, &exception).annotated(&task.annotations.get());
     exceptions::record(caller, &order, exception.reason).await
 }

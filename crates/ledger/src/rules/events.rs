@@ -49,18 +49,23 @@ impl State {
         };
         let record = purchase.record(valid.rules);
         let mut admission = record.admit_sent(&sent, id.millis() + HOLD_LIFETIME_MILLIS <= valid.now_millis);
-        if admission == Admission::New
-            && (self.is_reference_used(valid, &record, &event) && !Bug::PostReferenceAgain.is_planted()
-                || !valid.is_remedy && (may_be_dismissed || self.doubts(valid, &record, &sent)))
-        {
-            admission = Admission::Refused(Outcome::ID_CONFLICT);
-        } else if let Admission::Repeat(event) = admission {
+        if let Admission::Repeat(event) = admission {
             let first = purchase.answer_to(&event).or_else(|| self.marked(valid, &event));
             return self.answer_again(valid, first.ok_or_else(|| unanswered(valid, &event))?);
+        } else if admission == Admission::New {
+            self.check_fence(valid, &event)?;
+            let is_posted =
+                self.is_reference_used(valid, &record, &event) && !Bug::PostReferenceAgain.is_planted();
+            if is_posted || (!valid.is_remedy && (may_be_dismissed || self.doubts(valid, &record, &sent))) {
+                admission = Admission::Refused(Outcome::ID_CONFLICT);
+            }
         }
         self.check_share(valid)?;
         let row = self.find_account(&valid.command);
         let decline = self.check_event(valid, &event, row, admission)?;
+        if valid.is_row && self.is_unknown(&record) && !Bug::ClearAnyHold.is_planted() {
+            return Err(Outcome::NO_SUCH_HOLD);
+        }
         let answer = self.file_event(valid, row, event, |live| match decline {
             Some(decline) => Ok((decline, Fact::of(event))),
             None => (live.take_event(id, &record, event, valid.least_part))
@@ -69,6 +74,17 @@ impl State {
         purchase.add(self.as_answer(&answer, id));
         row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
         Ok(answer)
+    }
+
+    /// Refuses a new event for which release 0.3 may have made a choice. A request had none but its dismissal, as a conflict.
+    fn check_fence(&self, valid: &Valid, event: &Event) -> Result<(), Outcome> {
+        let is_exempt = valid.is_remedy || event.class == EventClass::Request;
+        if is_exempt { Ok(()) } else { self.fence.check(valid.command.request.id) }
+    }
+
+    /// Whether Rule 13 of purchases keeps a row out of this record.
+    pub(super) fn is_unknown(&self, record: &Record) -> bool {
+        self.rules >= RulesVersion::RELEASE_0_5 && record.is_empty()
     }
 
     /// Whether a row with this one's reference has been posted, under its purchase or wherever a person has sent it.
@@ -82,15 +98,18 @@ impl State {
     }
 
     /// Whether a row that is no repeat may be another version of one that has been posted or resolved. One that was dismissed may come
-    /// again with its amount or its currency corrected, unless it was dismissed on a card: its original may then be waiting for a person.
+    /// again with its amount or its currency corrected. Before rules 10 that is not so if it was dismissed on a card.
     pub(super) fn doubts(&self, valid: &Valid, record: &Record, sent: &Fact) -> bool {
         let Request { account, id, .. } = valid.command.request;
         let has_no_step = |it: &Fact| it.is_named_row() || it.event.step == Step::UNNUMBERED;
         let may_be = |it: &Resolved| {
-            let is_alike = (has_no_step(sent) || has_no_step(&Fact::of(it.event)))
-                && cards::may_be_one_payment(&sent.event, &it.event);
+            let is_alike =
+                (has_no_step(sent) || has_no_step(&Fact::of(it.event)) || record.is_vague(&it.event))
+                    && cards::may_be_one_payment(&sent.event, &it.event);
             let counts = match it.choice {
-                Choice::Dismiss if it.card == 0 => is_alike && it.event.amount == sent.event.amount,
+                Choice::Dismiss if it.card == 0 || self.rules >= RulesVersion::RELEASE_0_5 => {
+                    is_alike && it.event.amount == sent.event.amount
+                }
                 _ => is_alike || (it.event.step == sent.event.step && !has_no_step(sent)),
             };
             // A purchase has one direction, so a refund that came under a sale's ID is no version of the row of any of its steps,
@@ -102,7 +121,7 @@ impl State {
             counts && !is_anothers && it.event.class == EventClass::Row && it.event != sent.event
         };
         let of = |holder| self.resolutions.of_purchase(holder, id);
-        let mut resolved = of(account).chain(of(Resolved::ALL).filter(|it| it.is_for_all()));
+        let mut resolved = of(account).chain(of(Resolved::ALL).filter(|it| it.is_for_all(self.rules)));
         sent.event.class == EventClass::Row && (record.doubts(sent) || resolved.any(may_be))
     }
 
@@ -167,6 +186,7 @@ impl State {
         } else if may_be_dismissed {
             return Err(Outcome::ID_CONFLICT);
         }
+        self.check_fence(valid, &event)?;
         self.file_event(valid, self.find_account(&valid.command), event, |live| {
             live.close_hold(id);
             Ok((Outcome::OK, Fact::of(event)))

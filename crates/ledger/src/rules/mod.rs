@@ -25,6 +25,7 @@ use self::beside_events::Beside;
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Controls, Day, Hold};
 use crate::earlier::Earlier;
+use crate::fence::Fence;
 use crate::idempotency::{Detail, Framed, IdempotencyTable, RequestKey, StoredResponse};
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
@@ -140,6 +141,7 @@ pub struct State {
     pub profiles: Profiles,
     pub idempotency_table: IdempotencyTable,
     pub resolutions: Resolutions,
+    pub fence: Value<Fence>,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
@@ -180,6 +182,7 @@ impl State {
             profiles: Profiles::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             resolutions: Resolutions::new(),
+            fence: Value::default(),
             notes: None,
             upgraded_millis: 0,
             upgrade_span_millis: 0,
@@ -224,6 +227,7 @@ impl State {
             profiles,
             idempotency_table,
             resolutions,
+            fence,
             first_shard: _,
             scope: _,
             tidying: _,
@@ -243,11 +247,17 @@ impl State {
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
         resolutions.undo_step(undo_step);
+        fence.undo_step(undo_step);
         budgets.undo_step(undo_step);
         effort_spent.undo_step(undo_step);
         if undo_step == UndoStep::Undo {
             self.share_out_budgets();
         }
+    }
+
+    /// A shard that has no account yet has had no choice either.
+    pub fn fence(&self) -> Fence {
+        if self.accounts.count() == 0 && self.fence.is_default() { Fence::NEEDLESS } else { *self.fence }
     }
 
     /// How much of `account_memory` is taken.
@@ -549,7 +559,10 @@ impl State {
             self.afford_own_record(valid, &recalled)?;
             all = self.idempotency_table.chain(&self.hash_key, key).entries;
         }
-        let earlier = Earlier::stored(&all);
+        let mut earlier = Earlier::stored(&all);
+        earlier.is_reversed |= self.rules >= RulesVersion::RELEASE_0_5
+            && command.request.kind.is_debit()
+            && Earlier::has_lost_part(&all);
         let beside = self.prepare(valid, &earlier, all.iter().any(|stored| stored.kind == Kind::EVENT))?;
         let table = &mut self.idempotency_table;
         if table.is_old(key.id, now_millis) || beside.hold().is_some() {
@@ -644,6 +657,9 @@ impl State {
     ) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
+        if self.accounts.count() == 0 && self.rules >= RulesVersion::RELEASE_0_5 && kind != Kind::AUTHORIZE {
+            *self.fence = self.fence();
+        }
         // An authorization needs none, and must leave the same state by either way.
         let mut room =
             if kind == Kind::AUTHORIZE { Ok(()) } else { self.make_room_for_any_request(valid.now_millis) };

@@ -8,7 +8,7 @@
 //! row was listed, as when a corrected file has posted another version of it. The choice is then declined. Nobody can
 //! have a row posted whose reference has been, wherever that went.
 //!
-//! Whoever dismisses an event on an unknown card says nothing of the same event on another card, which may be the original of that copy.
+//! Rule 11: whoever dismisses an event on an unknown card says nothing of the same event on another card, which may be the original of that copy.
 //! An event does not tell its account by which card it came. So the account neither applies it nor calls it resolved: it is a conflict.
 //! Nobody may be able to say which account has that card, so every shard keeps such a dismissal for all of its accounts.
 
@@ -16,7 +16,7 @@ use cards::{Admission, Record};
 use types::planted::Bug;
 use types::{
     AccountId, Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact,
-    Facts, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, Unwrapped,
+    Facts, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, RulesVersion, Unwrapped,
 };
 
 use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
@@ -30,6 +30,8 @@ enum Ending {
     Stands(Outcome, Option<Choice>),
     /// It has asked for this choice.
     Listed(Resolved),
+    /// It was about the fence, and the shard is bound or is not.
+    Bound(bool),
     /// Its remedy has been decided in its place.
     Remedy(StoredResponse),
 }
@@ -51,6 +53,7 @@ impl State {
         let Request { account, id, .. } = valid.command.request;
         let of = |holder| self.resolutions_of(holder, &valid.command, (id, event), valid.currency);
         of(account).chain(of(Resolved::ALL)).any(|it| it.note == 0 && it.card != 0)
+            && !Bug::DismissalStaysWithCard.is_planted()
     }
 
     fn resolutions_of(
@@ -68,21 +71,18 @@ impl State {
         self.resolutions.of_purchase(holder, purchase).filter(is_it)
     }
 
-    /// Whether the command records an exception that has been resolved. An edge records that of an unknown card
-    /// under the card's key, which has its dismissals.
+    /// Whether the command records an exception that has been resolved. Release 0.4 kept an unknown card's dismissals under the card's
+    /// key, where an edge records its exceptions.
     pub(super) fn is_resolved_exception(&self, command: &Command) -> bool {
-        let choice = || {
-            let Unwrapped { request, annotations, .. } = command.request.unwrapped()?;
-            let exception = Exception::parse(&request)
-                .filter(|it| it.card.is_none_or(|card| card.key() == request.account))?;
-            self.choice_for(
-                command,
-                (request.id, exception.event),
-                (exception.note_digest(), exception.card_digest()),
-                annotations.currency,
-            )
+        let Some(Unwrapped { request, annotations, .. }) = command.request.unwrapped() else { return false };
+        let Some(sent) = Exception::parse(&request) else { return false };
+        let is_kept_by = |holder| {
+            self.resolutions_of(holder, command, (request.id, sent.event), annotations.currency)
+                .any(|it| (it.note, it.card) == (sent.note_digest(), sent.card_digest()))
         };
-        choice().is_some()
+        let is_own = sent.card.is_none_or(|card| card.key() == request.account);
+        let is_for_all = sent.card.is_some() && self.rules >= RulesVersion::RELEASE_0_5;
+        (is_own && is_kept_by(request.account)) || (is_for_all && is_kept_by(Resolved::ALL))
     }
 
     pub(super) fn resolve_event(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
@@ -104,6 +104,10 @@ impl State {
                     .encode(&mut self.payload);
                 Outcome::OK
             }
+            Ok((_, Ending::Bound(is_bound))) => {
+                self.payload.push(is_bound.into());
+                Outcome::OK
+            }
             Err(decline) if decline.class() == types::Class::Decided => decline,
             Err(refusal) => return Answer::undecided(refusal),
         };
@@ -120,12 +124,29 @@ impl State {
     ) -> Result<Ending, Outcome> {
         let &Resolving { mode, resolution: Resolution { key, choice }, purchase, event, note, card, .. } =
             resolving;
-        if mode == ResolvingMode::List {
-            let found = self.resolutions.of_account(valid.command.request.account).nth(key.0 as usize);
-            return Ok(found.map_or(Ending::Stands(Outcome::OK, None), |&it| Ending::Listed(it)));
-        } else if mode == ResolvingMode::KeepForAll {
-            let (account, currency) = (Resolved::ALL, valid.currency);
-            return self.keep_for_all(Resolved { account, purchase, event, currency, note, card, choice });
+        match mode {
+            ResolvingMode::List => {
+                let found = self.resolutions.of_account(valid.command.request.account).nth(key.0 as usize);
+                return Ok(found.map_or(Ending::Stands(Outcome::OK, None), |&it| Ending::Listed(it)));
+            }
+            ResolvingMode::KeepForAll => {
+                let (account, currency) = (Resolved::ALL, valid.currency);
+                return self.keep_for_all(Resolved {
+                    account,
+                    purchase,
+                    event,
+                    currency,
+                    note,
+                    card,
+                    choice,
+                });
+            }
+            ResolvingMode::AskIfBound => return Ok(Ending::Bound(self.fence().is_bound())),
+            ResolvingMode::EndBinding => {
+                *self.fence = self.fence.bound_from(key.0);
+                return Ok(Ending::Bound(true));
+            }
+            ResolvingMode::Apply | ResolvingMode::Vouch | ResolvingMode::Keep | ResolvingMode::Read => {}
         }
         let stands = |standing| {
             Ending::Stands(
@@ -136,7 +157,11 @@ impl State {
         let choice_on =
             |card| self.choice_for(&valid.command, (purchase, event), (note, card), valid.currency);
         match choice_on(card).or_else(|| choice_on(0)) {
-            standing if mode == ResolvingMode::Read => return Ok(Ending::Stands(Outcome::OK, standing)),
+            standing if mode == ResolvingMode::Read => {
+                let is_dismissed = self.rules >= RulesVersion::RELEASE_0_5
+                    && self.is_dismissed_on_a_card(&self.about(valid, purchase, event, None), event);
+                return Ok(Ending::Stands(Outcome::OK, standing.or(is_dismissed.then_some(Choice::Dismiss))));
+            }
             Some(standing) => return Ok(stands(standing)),
             None => {}
         }
@@ -158,17 +183,7 @@ impl State {
             if let Some(remedy) = choice.remedy(event) {
                 let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
                 let record = record.unwrap_or_else(|| Record::under(own.rules, Facts::default()));
-                if self.is_reference_used(&own, &record, &event)
-                    && !Bug::PersonOverrulesReference.is_planted()
-                {
-                    return Err(Outcome::ID_CONFLICT);
-                } else if note == 0
-                    && !resolving.knows_conflict
-                    && (self.is_dismissed_on_a_card(&own, event)
-                        || self.is_row_in_conflict(&own, &record, resolving, remedy))
-                {
-                    return Err(Outcome::POSTED_OTHERWISE);
-                }
+                self.check_remedy(&own, &record, resolving, remedy)?;
                 let decided = self.apply_remedy(valid, resolving, request)?;
                 ending = Ending::Remedy(decided);
                 // An event counts although its hold has found no room.
@@ -187,8 +202,53 @@ impl State {
         Ok(ending)
     }
 
+    /// Fails if the remedy may post a payment twice, or post one that has been dismissed, without the word of a person who knows that.
+    fn check_remedy(
+        &self,
+        own: &Valid,
+        record: &Record,
+        resolving: &Resolving,
+        remedy: (RequestId, Event),
+    ) -> Result<(), Outcome> {
+        let &Resolving { mode, purchase, event, note, knows_conflict, .. } = resolving;
+        if self.rules >= RulesVersion::RELEASE_0_5 && event.class == EventClass::Row {
+            self.check_row(own, record, resolving)?;
+        }
+        if note == 0 && mode != ResolvingMode::Vouch {
+            self.fence.check(purchase)?;
+        }
+        let is_doubted = match note {
+            0 => {
+                self.is_dismissed_on_a_card(own, event)
+                    || self.is_row_in_conflict(own, record, resolving, remedy)
+            }
+            _ => self.rules >= RulesVersion::RELEASE_0_5 && self.doubts(own, record, &Fact::of(event)),
+        };
+        if is_doubted && !knows_conflict { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
+    }
+
+    /// Rules 9, 10 and 13 of purchases, which no person can overrule.
+    fn check_row(&self, own: &Valid, record: &Record, resolving: &Resolving) -> Result<(), Outcome> {
+        let &Resolving { purchase, event: row, resolution: Resolution { choice, .. }, .. } = resolving;
+        if (row.lacks_step_or_reference() || row.has_a_name()) && !Bug::TakeVagueRow.is_planted() {
+            return Err(Outcome::INVALID);
+        } else if self.is_reference_used(own, record, &row) && !Bug::PersonOverrulesReference.is_planted() {
+            return Err(Outcome::ID_CONFLICT);
+        }
+        if let Choice::Purchase(id, _) = choice
+            && id != purchase
+            && let target = self.about(own, id, row, resolving.remedys_record.clone())
+            && !self.lacks_record(&target, id)?
+            && self.is_unknown(&self.purchase(&target, id)?.record(own.rules))
+            && !Bug::ResolveIntoNothing.is_planted()
+        {
+            return Err(Outcome::UNKNOWN_HOLD);
+        }
+        Ok(())
+    }
+
     fn keep_for_all(&mut self, dismissal: Resolved) -> Result<Ending, Outcome> {
-        if !dismissal.is_for_all() || dismissal.choice != Choice::Dismiss {
+        if !dismissal.is_for_all(self.rules) || dismissal.choice != Choice::Dismiss {
             return Err(Outcome::INVALID);
         } else if !self.resolutions.has(&dismissal) {
             self.make_room(RESOLUTION_BYTES, 0);

@@ -75,7 +75,8 @@ fn a_partial_reversal_that_overtakes_the_opening_counts_unless_earlier_rules_hav
             shard.rules = RulesVersion::CHECKED;
             (paid, send_late(shard, feed, &Ask::new(Kind::REVERSE, 1, id, 0)).balance)
         });
-        assert_eq!(balances, [(40, 50), (47, 50)]);
+        // Today's sender has a late payment declined beside a reversal that does not count, under any rules.
+        assert_eq!(balances, [(if is_late { 50 } else { 40 }, 50), (47, 50)]);
     }
 }
 

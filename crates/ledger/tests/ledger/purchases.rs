@@ -30,11 +30,17 @@ pub fn event_of(account: u64, purchase: RequestId, event: Event, currency: u16) 
 }
 
 pub fn send(shard: &mut Shard, purchase: RequestId, step: &str, class: EventClass, amount: i64) -> Reply {
-    shard.ask(&event_of(1, purchase, Event::new(step.parse().unwrap(), class, amount), EUROS))
+    let event = Event::new(step.parse().unwrap(), class, amount);
+    shard.ask(&event_of(1, purchase, if class == Row { row_of(event.step, amount) } else { event }, EUROS))
+}
+
+/// A `partial` row whose reference is its step.
+pub fn row_of(step: Step, amount: i64) -> Event {
+    Event::new(step, Row, amount).digesting(&step.to_string())
 }
 
 pub fn final_row(purchase: RequestId, amount: i64) -> Ask {
-    event_of(1, purchase, Event { is_final: true, ..Event::new(Step::P01, Row, amount) }, EUROS)
+    event_of(1, purchase, Event { is_final: true, ..row_of(Step::P01, amount) }, EUROS)
 }
 
 pub fn instruct(shard: &mut Shard, instruction: Instruction) -> (RequestId, Reply) {
@@ -213,7 +219,7 @@ fn a_record_takes_64_events_and_keeps_each_answer() {
     let shard = &mut shard(Settings { id_memory: 1 << 16, ..Settings::default() });
     let purchase = shard.new_id();
     let asks = Vec::from_iter(
-        (1..=65).map(|it| event_of(1, purchase, Event::new(Step::presentment(it).unwrap(), Row, 1), EUROS)),
+        (1..=65).map(|it| event_of(1, purchase, row_of(Step::presentment(it).unwrap(), 1), EUROS)),
     );
     let firsts = shard.apply_frames(&[&asks]);
     assert_eq!((firsts[63].balance, firsts[64].outcome), (36, Outcome::RECORD_FULL));

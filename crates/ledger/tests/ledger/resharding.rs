@@ -6,7 +6,7 @@ use types::{
     Slot, Step, UnixTime,
 };
 
-use crate::purchases::{event_of, migrated_at, send};
+use crate::purchases::{event_of, migrated_at, row_of, send};
 use crate::support::{Ask, HASH_KEY, START_MILLIS, Shard, tiny};
 
 const CUT: Slot = Slot(1_000_000);
@@ -18,6 +18,21 @@ pub fn reshard(
     old: &mut [Shard],
     wanted: fn(u64) -> bool,
 ) -> Result<Shard, Misfit> {
+    reshard_and(id, settings, old, wanted, |resharder| resharder)
+}
+
+/// All accounts of the `old` shard, restored beside its archive.
+pub fn restore(old: Shard) -> Shard {
+    reshard_and(0, old.settings, &mut [old], |_| true, Resharder::awaiting_archive).unwrap()
+}
+
+fn reshard_and(
+    id: u16,
+    settings: Settings,
+    old: &mut [Shard],
+    wanted: fn(u64) -> bool,
+    last_step: fn(Resharder) -> Resharder,
+) -> Result<Shard, Misfit> {
     let now_millis = old.iter().map(|old| old.now_millis).max().unwrap();
     let (start, time) = (Point { slot: CUT, ..Point::default() }, UnixTime(now_millis * 1_000_000));
     let mut resharder =
@@ -27,7 +42,7 @@ pub fn reshard(
         resharder.take_from(old.load().unwrap(), |account| wanted(account.0))?;
     }
     let mut new = Shard::new(settings);
-    (new.id, new.ledger, new.now_millis) = (ShardId(id), resharder.finish(), now_millis);
+    (new.id, new.ledger, new.now_millis) = (ShardId(id), last_step(resharder).finish(), now_millis);
     new.snapshot(4096);
     new.ledger = new.load().unwrap();
     Ok(new)
@@ -76,8 +91,8 @@ fn a_moved_account_repeats_its_first_answers_and_goes_on_as_if_it_had_stayed() {
         Ask::new(Kind::REVERSE, 1, id(3), 0),
         Ask::new(Kind::REVERSE, 2, id(6), 0),
         Ask::new(Kind::AUTHORIZE, 2, id(11), 650),
-        event_of(1, id(13), Event::new(Step::P01, EventClass::Row, 4), 978),
-        event_of(1, id(14), Event::new(Step::P01, EventClass::Row, 3), 978),
+        event_of(1, id(13), row_of(Step::P01, 4), 978),
+        event_of(1, id(14), row_of(Step::P01, 3), 978),
         Ask::new(Kind::READ_PROFILE, 2, id(0), 0),
         Ask::new(Kind::READ_STATEMENT, 1, id(0), 0),
         Ask::new(Kind::READ_STATEMENT, 2, id(0), 0),

@@ -5,12 +5,13 @@ use types::EventClass::{Advice, Request, Reversal, Row};
 use types::feed::Detail;
 use types::{
     AccountId, Choice, Currency, Event, Exception, ExceptionKey, Instruction, Kind, Outcome, RequestId,
-    Resolution, Resolving, ResolvingMode, Settings, ShardId, Step,
+    Resolution, Resolving, ResolvingMode, RulesVersion, Settings, ShardId, Step,
 };
 
-use crate::purchases::{event_of, migrated};
-use crate::resharding::reshard;
-use crate::support::{Ask, START_MILLIS, Shard};
+use crate::clearing::forget;
+use crate::purchases::{event_of, migrated, send_late};
+use crate::resharding::{reshard, restore};
+use crate::support::{Ask, START_MILLIS, Shard, tiny};
 
 const EUROS: u16 = 978;
 const KEY: ExceptionKey = ExceptionKey(77);
@@ -20,12 +21,17 @@ fn id(number: u128) -> RequestId {
 }
 
 fn row(amount: i64) -> Event {
-    Event { is_final: true, ..Event::new(Step::P01, Row, amount) }
+    Event { is_final: true, ..Event::new(Step::P01, Row, amount).digesting(&amount.to_string()) }
 }
 
 /// These accounts have 100 euros each.
 fn shard(settings: Settings, accounts: u64) -> Shard {
-    let mut shard = Shard::new(settings);
+    shard_under(RulesVersion::CURRENT, settings, accounts)
+}
+
+/// The same if they were opened under these `rules`.
+fn shard_under(rules: RulesVersion, settings: Settings, accounts: u64) -> Shard {
+    let mut shard = Shard { rules, ..Shard::new(settings) };
     let openings =
         (1..=accounts).map(|account| Ask::open(account, id(99), 100, 0, &[]).annotated(EUROS, false));
     shard.apply_frames(&[&Vec::from_iter(openings)]);
@@ -122,15 +128,12 @@ fn a_dismissal_binds_before_its_account_exists_but_neither_a_corrected_currency_
 
 #[test]
 fn a_resolved_refund_under_a_sales_id_casts_no_doubt_on_the_row_of_the_sales_step() {
-    for (step, digest) in [(Step::P01, 0), (Step::UNNUMBERED, types::RowName::File(1).digest(0))] {
-        let shard = &mut shard(Settings::default(), 1);
-        let refund = Event { is_refund: true, digest, ..Event::new(step, Row, 2) };
-        shard.ask(&event_of(1, id(1), Event::new(Step::P01, Advice, 7), EUROS));
-        let (exception, choice) = (Exception::new(refund, Outcome::ID_CONFLICT), Choice::New(id(2)));
-        assert_eq!(shard.ask(&choose_for(1, id(1), &exception, choice)).balance, 95);
-        let sale = shard.ask(&event_of(1, id(1), row(7), EUROS));
-        assert_eq!((sale.outcome, sale.balance), (Outcome::OK, 95));
-    }
+    let (shard, refund) = (&mut shard(Settings::default(), 1), Event { is_refund: true, ..row(2) });
+    shard.ask(&event_of(1, id(1), Event::new(Step::P01, Advice, 7), EUROS));
+    let (exception, choice) = (Exception::new(refund, Outcome::ID_CONFLICT), Choice::New(id(2)));
+    assert_eq!(shard.ask(&choose_for(1, id(1), &exception, choice)).balance, 95);
+    let sale = shard.ask(&event_of(1, id(1), row(7), EUROS));
+    assert_eq!((sale.outcome, sale.balance), (Outcome::OK, 95));
 }
 
 #[test]
@@ -326,5 +329,114 @@ fn a_reference_is_posted_once_whatever_its_step_and_amount_and_whoever_chooses()
         }
         assert_eq!(shard.ask(&choose(version(1, 8), Choice::Dismiss)).outcome, Outcome::OK);
         assert_eq!(shard.ask(&event_of(1, id(1), version(3, 7).digesting("76"), EUROS)).balance, 76);
+    }
+}
+
+#[test]
+fn a_stored_row_without_a_reference_keeps_its_answer_and_no_new_one_is_taken() {
+    let (shard, vague) =
+        (&mut shard_under(RulesVersion::CHECKED, Settings::default(), 1), row(7).digesting(""));
+    let first = shard.ask(&event_of(1, id(1), vague, EUROS));
+    shard.rules = RulesVersion::CURRENT;
+    assert_eq!((first.balance, shard.ask(&event_of(1, id(1), vague, EUROS))), (93, first));
+    let with_columns = Event { step: Step::presentment(2).unwrap(), ..row(7) };
+    for (ask, outcome) in [
+        (event_of(1, id(1), with_columns, EUROS), Outcome::ID_CONFLICT),
+        (event_of(1, id(2), vague, EUROS), Outcome::INVALID),
+        (event_of(1, id(2), Event { step: Step::UNNUMBERED, ..row(7) }, EUROS), Outcome::INVALID),
+        (choose(1, id(2), vague, Choice::New(id(3))), Outcome::INVALID),
+        (choose(1, id(2), vague, Choice::Dismiss), Outcome::OK),
+        (event_of(1, id(2), row(7), EUROS), Outcome::ID_CONFLICT),
+    ] {
+        assert_eq!(shard.ask(&ask).outcome, outcome);
+    }
+}
+
+#[test]
+fn an_exception_that_was_dismissed_for_all_is_resolved_on_its_card_alone_whoever_records_it() {
+    let shard = &mut shard(Settings::default(), 1);
+    for note in ["", "0220"] {
+        let on = |card: u128| Exception {
+            card: Some(types::CardId(card << 80 | 5)),
+            note: note.into(),
+            ..Exception::new(row(7), Outcome::UNKNOWN_CARD)
+        };
+        let resolution = Resolution { key: KEY, choice: Choice::Dismiss };
+        let command = Resolving::new(ResolvingMode::KeepForAll, resolution, id(1), &on(1));
+        shard.ask(&Ask::from(command.request(AccountId(1), id(98), &mut Vec::new())).annotated(EUROS, false));
+        let outcomes = [(1, 0), (1, 5), (2, 5)].map(|(card, account)| {
+            let record = Ask::from(on(card).request(AccountId(account), id(1), &mut Vec::new()));
+            shard.ask(&record.annotated(EUROS, false)).outcome
+        });
+        assert_eq!(outcomes, [Outcome::RESOLVED, Outcome::RESOLVED, Outcome::OK]);
+    }
+}
+
+fn about_the_fence(shard: &mut Shard, mode: ResolvingMode, millis: u64) -> Option<bool> {
+    let account = (1..).find(|&it| shard.has(it)).unwrap();
+    let command = Resolving::without_exception(mode, millis);
+    let reply = shard.ask(&command.request(AccountId(account), id(98), &mut Vec::new()).into());
+    (reply.outcome == Outcome::OK).then(|| Resolving::is_bound(&reply.payload))
+}
+
+#[test]
+fn only_a_shard_with_accounts_from_before_rules_10_needs_binding_and_only_once() {
+    let is_bound = |shard: &mut Shard| about_the_fence(shard, ResolvingMode::AskIfBound, 0);
+    let old = &mut shard_under(RulesVersion::CHECKED, Settings::default(), 1);
+    assert_eq!(is_bound(old), None);
+    old.rules = RulesVersion::CURRENT;
+    assert_eq!((is_bound(old), old.ask(&event_of(1, id(1), row(7), EUROS)).balance), (Some(false), 93));
+    about_the_fence(old, ResolvingMode::EndBinding, 0);
+    for shard in [old, &mut shard(Settings::default(), 1)] {
+        shard.take_changes();
+        about_the_fence(shard, ResolvingMode::EndBinding, START_MILLIS + 1);
+        assert_eq!((is_bound(shard), shard.take_changes().len()), (Some(true), 0));
+        assert_eq!(shard.ask(&event_of(1, id(2), row(7), EUROS)).outcome, Outcome::OK);
+    }
+}
+
+#[test]
+fn the_fence_lasts_through_an_undo_a_split_and_a_second_restore_and_stops_no_repeat_and_no_request() {
+    const ACCOUNTS: u64 = 40;
+    let mut old = shard_under(RulesVersion::CHECKED, Settings::default(), ACCOUNTS);
+    old.apply_frames(&[&Vec::from_iter((1..=ACCOUNTS).map(|it| event_of(it, id(1), row(7), EUROS)))]);
+    let outcomes = |shard: &mut Shard| {
+        let account = (1..).find(|&it| shard.has(it)).unwrap();
+        shard.now_millis += 2 * RequestId::MOST_MILLIS_AHEAD / 3;
+        let later = RequestId::new(shard.now_millis + RequestId::MOST_MILLIS_AHEAD, 1);
+        [(id(1), row(7)), (id(2), Event::new(Step::A01, Request, 1)), (later, row(1)), (id(3), row(7))]
+            .map(|(purchase, event)| shard.ask(&event_of(account, purchase, event, EUROS)).outcome)
+    };
+    let only_the_last = |refusal| [Outcome::OK, Outcome::OK, Outcome::OK, refusal];
+    let mut new = restore(old);
+    let (digest, applied) = (new.ledger.state_digest(), new.ledger.applied());
+    let end = Resolving::without_exception(ResolvingMode::EndBinding, 0);
+    let end = Ask::from(end.request(AccountId(1), id(98), &mut Vec::new()));
+    new.apply_speculatively(&new.entry_after(applied, &[&[end]]));
+    new.ledger.undo_after(applied.slot);
+    assert_eq!(new.ledger.state_digest(), digest);
+
+    new.split(ShardId(9), true);
+    new.apply_frames(&[]);
+    assert_eq!(outcomes(&mut new), only_the_last(Outcome::ARCHIVE_BEHIND));
+    about_the_fence(&mut new, ResolvingMode::EndBinding, START_MILLIS + 1);
+    assert_eq!(outcomes(&mut new), only_the_last(Outcome::TOO_OLD));
+    let account = (1..).find(|&it| new.has(it)).unwrap();
+    let again = &mut restore(new);
+    assert_eq!(again.ask(&event_of(account, id(3), row(7), EUROS)).outcome, Outcome::TOO_OLD);
+}
+
+#[test]
+fn a_new_debit_is_declined_after_a_partial_reversal_that_found_no_account_before_rules_9() {
+    for is_late in [false, true] {
+        let shard = &mut shard_under(RulesVersion::SPLITS, tiny(), 0);
+        let payment = shard.new_id();
+        assert_eq!(shard.send(Kind::REVERSE_PART, 1, payment, 30).0, Outcome::UNKNOWN_ACCOUNT);
+        shard.open(1, 100, 0, &[]);
+        shard.rules = RulesVersion::CURRENT;
+        let debit = Ask::new(Kind::AUTHORIZE, 1, payment, 70);
+        is_late.then(|| forget(shard, payment));
+        let reply = if is_late { send_late(shard, &mut Vec::new(), &debit) } else { shard.ask(&debit) };
+        assert_eq!((reply.outcome, reply.balance), (Outcome::ALREADY_REVERSED, 100));
     }
 }

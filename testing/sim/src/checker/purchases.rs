@@ -20,6 +20,17 @@ pub fn check_repeats(attempts: &[Attempt]) -> Step {
     Ok(())
 }
 
+/// No purchase has two rows with one reference. That is promised from rules 10 on.
+pub fn check_references(changes: &[Change]) -> Step {
+    let mut posted = BTreeSet::new();
+    for (change, Fact { event, .. }) in changes.iter().filter_map(|change| Some((change, change.fact()?))) {
+        let is_new =
+            event.class != EventClass::Row || posted.insert((change.account, change.id, event.digest));
+        demand!(is_new, History, "a reference is posted twice: {change:?}");
+    }
+    Ok(())
+}
+
 /// `changes` are the feed up to the slot `passed`.
 pub fn check_feed(changes: &[Change], attempts: &[Attempt], passed: Slot) -> Step {
     let mut purchases = BTreeMap::<_, Purchase>::new();

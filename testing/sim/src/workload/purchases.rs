@@ -33,6 +33,8 @@ impl Workload {
             is_final: step.is_presentment()
                 && matches!(class, EventClass::Advice | EventClass::Row)
                 && dice.is_multiple_of(4),
+            // The network now and then gives two steps one reference.
+            digest: if class == EventClass::Row { (1 + (dice >> 32) % 3) << 40 } else { 0 },
             ..Event::new(step, class, if is_void { 0 } else { (dice % 97 + 1).cast_signed() })
         };
         let is_foreign = class != EventClass::Request && !event.is_full_reversal() && self.rng.one_in(32);

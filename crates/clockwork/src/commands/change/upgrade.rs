@@ -5,10 +5,10 @@
 
 use std::time::Duration;
 
-use admin::exceptions::{await_archive, bind_choices_by_key};
+use admin::exceptions::complete_binding;
 use anyhow::{Context, bail, ensure};
 use arbiter::{Arbiter, ClusterRecord, VoterStatus};
-use archive::{Archive, ArchiveError, Place, format_time};
+use archive::{Archive, ArchiveError, Place};
 use config::Cluster;
 use net::versions::CALLER_REMEMBERED_FOR;
 use serde_json::json;
@@ -176,18 +176,7 @@ impl Upgrade<'_> {
             tracing::warn!("{error}; the next `clear` or `resolve` gives the shards any earlier resolutions");
             return Ok(());
         }
-        if let Err(end) = await_archive(&archive, SETTLED_AFTER)? {
-            tracing::warn!(
-                "the archive ends at {}; the next `clear` or `resolve` gives the shards any later resolutions",
-                format_time(end)
-            );
-        }
-        let waiting = bind_choices_by_key(&archive, || Books::sender(&self.cluster, RATE))?.len();
-        ensure!(
-            waiting == 0,
-            "the shards cannot keep {waiting} earlier resolutions yet; raise `account_memory` if that is full, and run this again"
-        );
-        Ok(())
+        complete_binding(&mut Books::sender(&self.cluster, RATE)?, &archive)
     }
 
     fn cancel(&mut self) -> anyhow::Result<()> {

@@ -273,10 +273,9 @@ impl Named {
             }
         };
         let order = Order::about_card(card.unwrap_or(CardId(0)), retry.id(), asked);
-        let card = match card {
-            Ok(card) => card,
-            Err(refusal) => return Ok(self.asking.print(Receipt { order, reply: Reply::Refused(refusal) })),
-        };
+        if let Err(refusal) = card {
+            return Ok(self.asking.print(Receipt { order, reply: Reply::Refused(refusal) }));
+        }
         // A link cannot be undone, and the card's shard cannot tell whether the account exists.
         if let CardRequest::Link(account) = asked {
             let read = connection.ask(Order::read(Kind::READ, account));
@@ -286,16 +285,6 @@ impl Named {
         }
         let receipt = connection.ask(order);
         let is_linked = [Outcome::OK, Outcome::CARD_EXISTS].contains(&receipt.reply.outcome());
-        if is_linked && matches!(asked, CardRequest::Link(_)) {
-            let ids = numbered.as_ref().map_or(vec![card], |(key, number)| key.card_ids(*number).collect());
-            let client = connection.client().ok_or(Outcome::UNAVAILABLE);
-            if let Err(outcome) = client.and_then(|client| wait_for(client.finish_link(card, ids))) {
-                tracing::warn!(
-                    "the card's account may lack its dismissals, since the ledger answered `{outcome}`; run this again"
-                );
-                return Ok(self.asking.print(Receipt { reply: Reply::Unknown, ..receipt }));
-            }
-        }
         if let (CardRequest::Link(_), true, Some((key, number))) = (asked, is_linked, numbered) {
             let cluster = self.asking.cluster.load()?;
             let cards = unknown_cards(&cluster, &key);
