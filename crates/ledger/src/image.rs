@@ -8,6 +8,7 @@ use types::{Budgets, Digest, Epoch, Lineage, Point, Scope, Slot};
 use crate::Calendar;
 
 use crate::Damage;
+use crate::fence::Fence;
 
 /// One step of a snapshot.
 #[derive(Debug)]
@@ -113,6 +114,8 @@ pub struct Totals {
     /// There is none before version 17.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub calendar: Option<Calendar>,
+    #[serde(default, skip_serializing_if = "Fence::is_default")]
+    pub fence: Fence,
 }
 
 fn is_zero(number: &u64) -> bool {
@@ -131,6 +134,7 @@ impl Totals {
             effort_spent,
             upgrade_span_millis,
             calendar,
+            fence,
         } = *self;
         let totals =
             [accounts, profiles, profile_size, horizon_millis, bytes_since_checkpoint, upgraded_millis];
@@ -140,6 +144,8 @@ impl Totals {
             .then(sums.map(u64::to_le_bytes).as_flattened());
         let digest = if effort_spent == 0 { digest } else { digest.then(&effort_spent.to_le_bytes()) };
         let digest = calendar.map_or(digest, |it| it.add_to(digest));
+        let fence_bytes = fence.to_words().map(u64::to_le_bytes);
+        let digest = if fence.is_default() { digest } else { digest.then(fence_bytes.as_flattened()) };
         if upgrade_span_millis == 0 { digest } else { digest.then(&upgrade_span_millis.to_le_bytes()) }
     }
 }

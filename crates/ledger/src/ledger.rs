@@ -139,6 +139,7 @@ impl Ledger {
         state.upgrade_span_millis = image.totals.upgrade_span_millis;
         *state.calendar = image.totals.calendar;
         image.holes.iter().for_each(|hole| state.idempotency_table.make_hole(hole.clone()));
+        *state.fence = image.totals.fence;
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
@@ -698,6 +699,7 @@ impl Ledger {
             effort_spent: *self.state.effort_spent,
             upgrade_span_millis: self.state.upgrade_span_millis,
             calendar: self.calendar(),
+            fence: *self.state.fence,
         }
     }
 }

@@ -20,6 +20,7 @@ mod builder;
 mod calendar;
 mod decisions;
 mod earlier;
+mod fence;
 mod hashing;
 mod idempotency;
 mod image;
