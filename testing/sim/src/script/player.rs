@@ -1,5 +1,6 @@
 //! Carries out a script's commands on the world.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
@@ -32,7 +33,8 @@ struct Ban {
     observations: usize,
     attempts: usize,
     sessions_lost: u64,
-    since: Duration,
+    /// The first of the gateways' attempts since then that may yet break it.
+    first_open: Cell<usize>,
 }
 
 pub struct Player<'a> {
@@ -149,7 +151,12 @@ impl<'a> Player<'a> {
             observations: world.observations.len(),
             attempts: world.checker.at_nodes.attempts().len(),
             sessions_lost: world.sessions_lost(),
-            since: world.now(),
+            first_open: world
+                .checker
+                .at_gateways
+                .attempts()
+                .partition_point(|it| it.sent < world.now())
+                .into(),
         });
     }
 
@@ -595,8 +602,7 @@ impl<'a> Player<'a> {
                 demand!(bad.is_none(), Forbidden, "{bad:?}");
             }
             Forbidden::Misses { or_over } => {
-                let recent =
-                    world.checker.at_gateways.attempts().iter().rev().take_while(|it| it.sent >= ban.since);
+                let recent = &world.checker.at_gateways.attempts()[ban.first_open.get()..];
                 let waited = |it: &Attempt| it.answered.unwrap_or(world.now()) - it.sent;
                 // Some of the traffic is wrong on purpose. Its refusal becomes `unknown` if an earlier attempt met a dead node.
                 let is_wrong = |it: &Attempt| {
@@ -607,10 +613,11 @@ impl<'a> Player<'a> {
                             && !at.is_decided()
                     })
                 };
-                let mut bad = recent.filter(|it| {
+                let mut bad = recent.iter().filter(|it| {
                     (it.answered.is_some() && it.is_miss() && !is_wrong(it)) || waited(it) > **or_over
                 });
                 bad.next().map_or(Ok(()), |bad| fail!(Forbidden, "after {:?}: {bad}", waited(bad)))?;
+                ban.first_open.update(|it| it + recent.iter().take_while(|it| it.answered.is_some()).count());
             }
             Forbidden::OldStates { node, over } => {
                 let bytes = self.bytes_used(node, "feed/remake-");
