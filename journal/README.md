@@ -152,6 +152,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job before and after those were fixed. |
 | [audit](runs/audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [changelog-through-0.4](changelog-through-0.4.md) | What each earlier release changed. |
 | [promises-of-0.1](promises-of-0.1.md) | The first list of promises, P1 to P99, and what changed in them up to release 0.4. |
 | [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
 | [cost-of-the-fixes-since-0.3](runs/cost-of-the-fixes-since-0.3.md) | The peak before and after those fixes. |
@@ -175,6 +176,16 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [first-design-machines](runs/first-design-machines.md) | The first design on separate machines |
 | [peak-of-release-0.3](runs/peak-of-release-0.3.md) | What does release 0.3 do at the peak? |
 | [rejoin-under-load](runs/rejoin-under-load.md) | A blank replica set rejoins while the load goes on |
+
+## Release 0.5
+
+| | |
+| --- | --- |
+| [doubtful-files](decisions/doubtful-files.md) | Files whose rows are well formed, and yet in doubt |
+| [one-previous-release](decisions/one-previous-release.md) | Serving beside one release, and opening all |
+| [one-reference-is-posted-once](decisions/one-reference-is-posted-once.md) | One reference is posted once |
+| [pause-points](decisions/pause-points.md) | Pause points in the test build |
+| [quick-ci](decisions/quick-ci.md) | A quicker gate that drops no check |
 
 ## Old words and paths
 

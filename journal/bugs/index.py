@@ -14,7 +14,7 @@ SECTIONS = {
     "False report": "false|misleading|missing alert|wrong advice",
     "Other": "",
 }
-STATUSES = ["open", "no fix", "fixed in part", "fixed", "closed"]
+STATUSES = ["open", "no fix", "fixed in part", "a stated assumption", "fixed", "closed"]
 INTRODUCTION = """# Bugs since e3b3163
 
 Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [The known issues](../../docs/concepts/known-issues.md) list those that users can still meet,
