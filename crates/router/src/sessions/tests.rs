@@ -5,7 +5,9 @@ use std::net::SocketAddr;
 use std::rc::Rc;
 
 use types::gateway::{Outbox, STREAM_ONLY_VERSION, Tag, ToNode};
-use types::{AccountId, ClusterId, Grid, Kind, NodeId, Request, RequestId};
+use types::{
+    AccountId, ClusterId, Grid, Kind, NodeId, Request, RequestId, Resolving, ResolvingMode, Version,
+};
 
 use super::*;
 use crate::io::{Cipher, End};
@@ -170,4 +172,21 @@ fn a_request_that_no_version_takes_is_invalid_however_long_the_core_has_been_sil
         sessions.advance(Moment(0) + Duration::from_millis(millis), &mut Nothing, &mut Nothing);
         assert_eq!((shared.stats().invalid, shared.stats().unavailable), (so_far, 0));
     }
+}
+
+#[test]
+fn a_request_that_only_a_later_version_takes_is_never_invalid() {
+    let (mut sessions, mut message) = (sessions(ConnectionLimits::default()), Outbox::default());
+    let asking = Resolving::without_exception(ResolvingMode::AskIfBound, 0);
+    message.push(Tag(0), &asking.request(AccountId(1), RequestId(1), &mut Vec::new()));
+    let _gateway = connect(&mut sessions, "issuer", message.unsent());
+    let shared = Arc::clone(&sessions.shared);
+    shared.beat(Moment(0), Duration::ZERO, Some(types::ShardMap::new(types::HashKey::NONE, 1)));
+    // To a thread that was paused after it read the clock, the core's word is as fresh as this.
+    for version in [Version::PREVIOUS, Version::CURRENT] {
+        shared.raise_version_in_use(version);
+        sessions.advance(Moment(0), &mut Nothing, &mut Nothing);
+        assert_eq!((shared.stats().invalid, shared.stats().unavailable), (0, 1), "under {version}");
+    }
+    assert_eq!(shared.stats().requests, 2);
 }

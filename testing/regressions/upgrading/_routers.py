@@ -1,0 +1,33 @@
+"""What the scripts about a router that misses a finalizing share."""
+
+import os
+import struct
+import sys
+
+from lib import give_up, new_id
+from machines import World
+
+
+def unfinalized(routers, env=lambda world: {}, **sets):
+    """A cluster that release 0.4 has made, and this one runs. `env` gives the new processes' variables, by machine."""
+    previous = os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
+    w = World([1, 2], [3], voters=[1, 2, 3], routers=routers, binary=previous, **sets).up()
+    w.open(7, 1000)
+    w.bin, w.env = os.path.abspath(sys.argv[1]), env(w)
+    for name in w.tables:
+        w.kill(name)
+        w.start(name)
+        if w.cli("wait", "--seconds", 40).returncode:
+            give_up(f"{name} did not return")
+    return w
+
+
+def finalize(w):
+    if w.run("upgrade", "--finalize", "--seconds", 30).returncode:
+        give_up("the upgrade was not finalized")
+
+
+def applied_under_new_rules(w):
+    """A request that router0 has had applied, and that only rules 10 take: it records an exception whose reason is new in them."""
+    request = 57, new_id(), 7, 0, struct.pack("<qBBqQB16sB", 5, 101, 1, 0, 0, 92, b"", 0)
+    return request if (w.ask(*request, via=["router0"]) or [None])[0] == "ok" else give_up("the request was not applied")
