@@ -90,7 +90,7 @@ settlement, and a twin that undoes wrong guesses and reloads itself. It allows a
 
     CLOCK_STORIES=2000 cargo test -p clockwork-ledger --test ledger -- --nocapture random_stories
 
-STORIES
+All 2,000 held, in 13 minutes on a busy machine, before the change to restores above. For over 5 s, 635 were early within their bound, 907 late, 451 had refusals and 364 had holes.
 [Each of 22 mutants](../data/calendar/mutants-output.txt) fails some test (`python3 journal/data/calendar/mutants.py`). The stories found these on the way:
 
 - The first rule for dating, above.

@@ -72,6 +72,12 @@ impl View<'_> {
         self.manifest.coverage(&self.manifest.tracks)
     }
 
+    /// The earliest ledger time that any shard had while another's was `time`. They differ while a gap in time is open on only some.
+    pub fn earliest_beside(&self, time: UnixTime) -> UnixTime {
+        let open = self.manifest.tracks.iter().filter_map(|track| Some(track.clock_gap?.first));
+        open.chain(self.manifest.clock_gaps.gap_at(time).map(|gap| gap.first)).fold(time, UnixTime::min)
+    }
+
     /// Nobody could tell whether every shard still has the changes up to this slot.
     pub fn unconfirmed_through(&self) -> Slot {
         self.manifest.tracks.iter().map(|track| track.unconfirmed_through).max().unwrap_or_default()

@@ -89,6 +89,11 @@ impl Backup {
         &self.summary
     }
 
+    /// That of any of its shards. A moment names only the wall clocks' time, which may have leapt.
+    pub(super) fn latest_ledger_time(&self) -> Option<types::UnixTime> {
+        self.moment.is_none().then_some(self.summary.time)
+    }
+
     /// Whether it is a moment of a continuous backup.
     pub fn is_continuous(&self) -> bool {
         self.moment.is_some()

@@ -33,6 +33,8 @@ pub struct Case {
     pub copies: u64,
     /// The ledger time of the first.
     pub first_seen: UnixTime,
+    /// The same by the wall clocks, for people.
+    pub first_wall: UnixTime,
     /// That of the latest.
     pub last_seen: UnixTime,
     /// No change up to this slot closes it, since the ledger may have lost those, and has refused it since.
@@ -236,6 +238,7 @@ impl Cases {
             sent: sent.clone(),
             copies: 0,
             first_seen: time,
+            first_wall: change.wall,
             last_seen: time,
             doubted_through: Slot(0),
             was_in_conflict: false,
@@ -247,7 +250,7 @@ impl Cases {
             listed_as: None,
         });
         case.copies += 1;
-        case.first_seen = case.first_seen.min(time);
+        (case.first_seen, case.first_wall) = (case.first_seen, case.first_wall).min((time, change.wall));
         let is_allowed = |sent: &Sent| sent.exception.reason != Outcome::FORBIDDEN;
         if is_allowed(&sent) {
             case.doubted_through = case.doubted_through.max(unconfirmed_through.min(change.position.slot));

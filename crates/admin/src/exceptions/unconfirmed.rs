@@ -72,6 +72,6 @@ fn standing((account, purchase, step): Name, record: &[Change]) -> Option<Unconf
     let (_, amount) = facts.unconfirmed().find(|it| it.0 == step)?;
     let posted_change = if facts.is_refund() == Some(true) { amount } else { -amount } as i64;
     let (_, first) = own.iter().find(|(_, change)| change.posted_change != 0)?;
-    let (time, annotations) = (first.time, first.annotations.clone());
+    let (time, annotations) = (first.wall, first.annotations.clone());
     Some(Unconfirmed { account, purchase, step, posted_change, time, annotations })
 }

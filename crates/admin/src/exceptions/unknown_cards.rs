@@ -97,12 +97,12 @@ pub(super) fn applied_after_change_of_key(
     archive: &Archive,
     case: &Case,
 ) -> anyhow::Result<Option<AccountId>> {
-    let since = UnixTime(case.first_seen.0.saturating_sub(MOST_LAG.as_nanos() as u64));
     let sent = Fact::of(case.sent.exception.event);
     let search = |view: &View| {
-        let mut found = None;
-        if has_key_changed(view, since)? {
-            view.for_each_change(case.first_seen..UnixTime(u64::MAX), |change| {
+        let (mut found, first_seen) = (None, view.earliest_beside(case.first_seen));
+        let since = UnixTime(first_seen.0.saturating_sub(MOST_LAG.as_nanos() as u64));
+        if has_key_changed(view, view.earliest_beside(since))? {
+            view.for_each_change(first_seen..UnixTime(u64::MAX), |change| {
                 if change.id == case.sent.purchase && change.fact().is_some_and(|it| it.is_same_event(&sent))
                 {
                     found = Some(change.account);

@@ -199,7 +199,7 @@ impl<'a> Item<'a> {
         Self {
             key: Some(case.key.to_string()),
             reason: reason.to_string(),
-            time: format_time(case.first_seen),
+            time: format_time(case.first_wall),
             account: case.account.map(|account| account.0),
             card: card.map(|card| format!("{:032x}", card.0)),
             life_cycle: life_cycle(case.sent.purchase),

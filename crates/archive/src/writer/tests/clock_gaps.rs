@@ -54,6 +54,11 @@ fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
     rig.slots = rig.slots.map(|slot| slot + 20_000);
     rig.add_ahead(HOUR, 0);
     assert_eq!(rig.published_coverage()["complete_before_micros"], json!(opened));
+    let beside = |rig: &Rig| {
+        let later = UnixTime(opened * 1_000) + HOUR;
+        rig.archive().read(|view| Ok(view.earliest_beside(later).0 / 1_000)).unwrap()
+    };
+    assert_eq!(beside(&rig), opened);
     rig.slots = rig.slots.map(|slot| slot + HOUR.as_millis() as u64);
     rig.add_ahead(Duration::ZERO, 0);
     let end = rig.add_ahead(Duration::ZERO, 0).0 / 1_000;
@@ -63,6 +68,7 @@ fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
         (&json!(end), &json!(opened))
     );
     assert_eq!(told["clock_gaps"][0]["jump_micros"].as_u64().unwrap() / 1_000_000, HOUR.as_secs());
+    assert_eq!(beside(&rig), opened);
     rig.check_closed();
 }
 
