@@ -1,6 +1,6 @@
 # A full shard missed an unknown card's dismissal
 
-Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
+Severity: wrong answer. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the fix that has every shard keep such a dismissal](dismissal-of-an-unknown-card-is-missed.md).
 
@@ -10,10 +10,8 @@ Severity: wrong answer. Status: fixed in part. Date: 2027-01-09.
 
 **Fix.** Each binding tells every shard again. If one is full, finalizing fails and `archive expire` passes no such dismissal, as for any choice that waits for memory. `resolve` now says what it has left behind.
 
-Since release 0.5, `clear` and `resolve` refuse to run while any such choice waits for memory, and a restored shard takes no such event meanwhile. A refused dismissal stays listed, and the shards that had room can only leave its event to a person. The manual says so. Asking each shard for room first would only narrow that, and was not built.
+Since release 0.5, `clear` and `resolve` refuse to run while any such choice waits for memory, and a migrated or restored shard takes no such event meanwhile. A refused dismissal stays listed, and the shards that had room can only leave its event to a person. The manual says so. Asking each shard for room first would only narrow that, and was not built.
 
-**What remains.** If a cluster of release 0.3 is migrated in place, an edge can post what that release dismissed until `upgrade --finalize` has succeeded, as it could under 0.3. A ledger cannot tell that its last entry had the rules of 0.3 and not those of 0.4, and having every upgraded shard wait would stall advices in each rolling upgrade.
-
-**Tests.** `clearing/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py` and `clearing/refused_dismissal_binds_the_other_shards.py`. `clearing/row_overtakes_the_dismissals_of_a_migrated_0_3.py` is expected to fail.
+**Tests.** `clearing/finalizing_on_a_full_shard_drops_unknown_cards_dismissals.py` and `clearing/refused_dismissal_binds_the_other_shards.py`. `clearing/row_overtakes_the_dismissals_of_a_migrated_0_3.py` shows the wait.
 
 **Cost.** Each `clear` and `resolve` sends every shard one request for each archived dismissal of a card that is still unknown.

@@ -46,12 +46,13 @@ So each shard keeps three values. It is bound or not. A shard that is restored u
 
 A restore merges the values, and a split copies them. Whether a restored shard waits follows from the backup and the cluster file alone, since each host makes its own folders.
 
-A cluster of 0.3 that is migrated in place [does not wait](../bugs/full-shard-and-an-unknown-cards-dismissal.md).
+A cluster of 0.3 that is migrated in place waits too, but one that is upgraded from 0.4 must not, or every rolling upgrade would stall its advices. The ledger cannot tell the two apart: a replica that replays the old log sees its rules, and one that loads a checkpoint does not, so they would diverge. The configuration therefore notes that it came from a version before 16, and every entry carries that in its scope.
 
 ## Wrong guesses
 
 - Our trial patch made a card's dismissal its account's own once the card was linked. That dropped the original of a dismissed copy. It held 62 of 66 related scripts.
 - We first meant to set the floor at any binding. A new cluster whose archive had expired before its first `clear` would then have called its open holds `too_old`.
+- We first left a migrated cluster without the wait, as no worse than 0.3 itself. A script then posted 2,300 of resolved rows before finalizing.
 
 ## Evidence
 

@@ -211,7 +211,7 @@ impl Run {
         let (before, child, first_bucket) =
             (resident(), ShardId(1), Buckets::ALL.middle().expect("they are many"));
         let splits = vec![Split { parent: ShardId(0), child, first_bucket, cut: self.last.slot }];
-        self.scope = Scope { shard: child, buckets: Buckets { first: first_bucket, ..Buckets::ALL }, splits };
+        self.scope = Scope::new(child, Buckets { first: first_bucket, ..Buckets::ALL }, splits);
         let (mut narrowing, mut steps) = (Calls::default(), Calls::default());
         self.apply(&mut narrowing, model(Kind::READ, 0, &[]), [(0, 0)].into_iter());
         narrowing.report("narrowing", 1, "entry");
@@ -284,7 +284,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     }
     let (accounts, payments) = (options.millions * 1_000_000, options.slots * options.in_slot);
     let random = Xoshiro256PlusPlus::seed_from_u64(std::process::id().into());
-    let scope = Scope { shard: ShardId(0), buckets: Buckets::ALL, splits: Vec::new() };
+    let scope = Scope::new(ShardId(0), Buckets::ALL, Vec::new());
     let mut run = Run {
         ledger,
         options,

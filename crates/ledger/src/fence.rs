@@ -1,8 +1,8 @@
 //! Rule 12 of purchases: which purchases may have had a choice of release 0.3 that this shard does not know.
 //!
 //! That release kept only a hash of each choice, on any shard. So the archive must give each to the shard of its account, which is
-//! called *binding*. The fence covers the two cases in which a choice may be missing. A shard that is restored from a backup of before
-//! the binding waits for it. And the archive may have let choices expire, so the shard is told where that archive began.
+//! called *binding*. The fence covers the two cases in which a choice may be missing. A shard waits for the binding if it is
+//! migrated from that release, or restored from a backup of before the binding. And the archive may have let choices expire, so the shard is told where that archive began.
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
@@ -63,7 +63,7 @@ impl Fence {
         Self { is_bound: self.is_bound && old.is_bound, floor_millis, ..self }
     }
 
-    /// The same for a shard that is restored as of `millis`, beside an archive that can bind it.
+    /// The same for a shard that is migrated or restored as of `millis`.
     #[must_use]
     pub fn waiting_through(self, millis: u64) -> Self {
         Self { waiting_millis: if self.is_bound { 0 } else { millis }, ..self }

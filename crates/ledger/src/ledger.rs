@@ -413,6 +413,9 @@ impl Ledger {
         assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
         if let Some(scope) = self.new_scope_of(entry) {
             assert!(!is_speculative, "a change of scope cannot be undone");
+            if scope.had_unheeded_choices {
+                *self.state.fence = self.state.fence.waiting_through(entry.time.millis());
+            }
             self.state.narrow(scope);
         } else if !is_speculative {
             self.tidy();

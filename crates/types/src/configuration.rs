@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Buckets, ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId,
-    ReplicaSet, Schedule, Settings, ShardId, ShardMap, Slot, Split, Version, tagged,
+    ReplicaSet, Schedule, Scope, Settings, ShardId, ShardMap, Slot, Split, Version, tagged,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -70,6 +70,9 @@ pub struct Configuration {
     /// Whether the shard was restored, and has never had `min_copies` replicas. No witness may then stand in: it has no accounts,
     /// so a single lost disk would take the shard along.
     pub awaits_replicas: bool,
+    /// Whether this release has taken the shard over from a version before 16, in which no shard heeded a person's choice.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_unheeded_choices: bool,
     /// Why the epoch began, in its proposer's words. It is for people: nothing is decided by it.
     pub reason: String,
     /// Only in the arbiter's copy: an operator gave it back without the word of a process that may have seen a later epoch.
@@ -183,6 +186,7 @@ impl Configuration {
             inherited_fingerprint: None,
             reason: String::new(),
             awaits_replicas: false,
+            had_unheeded_choices: false,
             is_rebuilt_at_risk: false,
             splits: Vec::new(),
             splitting: None,
@@ -253,6 +257,9 @@ impl Configuration {
         }
         if let Some(Splitting { child, recruits }) = &self.splitting {
             add(&mut recruits.values().map(|it| it.0.into()).chain([child.0.into()]));
+        }
+        if Scope::of(self).is_some_and(|scope| scope.had_unheeded_choices) {
+            add(&mut [1].into_iter());
         }
         Fingerprint((digest.0 as u32).to_le_bytes())
     }

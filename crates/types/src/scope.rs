@@ -16,6 +16,9 @@ pub struct Scope {
     pub buckets: Buckets,
     /// Every split in the history of its log, oldest first.
     pub splits: Vec<Split>,
+    /// From rules 10 on, [`Configuration::had_unheeded_choices`]. A ledger cannot tell that by itself, as a checkpoint names no rules.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub had_unheeded_choices: bool,
 }
 
 impl Scope {
@@ -25,7 +28,14 @@ impl Scope {
             shard: configuration.shard,
             buckets: configuration.buckets(),
             splits: configuration.splits.clone(),
+            had_unheeded_choices: configuration.had_unheeded_choices
+                && configuration.version.rules() >= RulesVersion::RELEASE_0_5,
         })
+    }
+
+    /// That of a shard which has always had rules that heed a person's choices.
+    pub fn new(shard: ShardId, buckets: Buckets, splits: Vec<Split>) -> Self {
+        Self { shard, buckets, splits, had_unheeded_choices: false }
     }
 
     /// The shard that ordered this log's entry in `slot`.
@@ -35,6 +45,7 @@ impl Scope {
     }
 
     /// `shard u16 | first bucket u16 | end u16`, and for each split `parent u16 | child u16 | first bucket u16 | cut u64`.
+    /// A byte of 1 follows if it has had unheeded choices.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes =
             [self.shard.0, self.buckets.first.0, self.buckets.end.0].map(u16::to_le_bytes).concat();
@@ -42,6 +53,7 @@ impl Scope {
             bytes.extend([parent.0, child.0, first_bucket.0].map(u16::to_le_bytes).as_flattened());
             bytes.extend(cut.0.to_le_bytes());
         }
+        bytes.extend(self.had_unheeded_choices.then_some(1));
         bytes
     }
 
@@ -51,7 +63,7 @@ impl Scope {
         let shard = ShardId(reader.u16()?);
         let buckets = Buckets { first: BucketId(reader.u16()?), end: BucketId(reader.u16()?) };
         let mut splits = Vec::new();
-        while !reader.is_empty() {
+        while !matches!(reader.rest(), [] | [1]) {
             let (parent, child) = (ShardId(reader.u16()?), ShardId(reader.u16()?));
             splits.push(Split {
                 parent,
@@ -60,7 +72,7 @@ impl Scope {
                 cut: Slot(reader.u64()?),
             });
         }
-        let scope = Self { shard, buckets, splits };
+        let scope = Self { shard, buckets, splits, had_unheeded_choices: !reader.is_empty() };
         scope.check().map(|()| scope)
     }
 

@@ -37,7 +37,7 @@ fn write_shard(place: &Place, settings: &Settings, (shard, checkpoint_at): (Shar
         let in_log = SPLITS.into_iter().take(if shard == ShardId(0) { 1 } else { 2 });
         let splits = Vec::from_iter(in_log.filter(|split| split.cut.0 < slot));
         let epoch = Epoch(1 + splits.len() as u64);
-        Entry::push_scope(&mut body, &Scope { shard, buckets: then.buckets_of(shard).unwrap(), splits });
+        Entry::push_scope(&mut body, &Scope::new(shard, then.buckets_of(shard).unwrap(), splits));
         let entry = Entry::new(ledger.applied().digest, epoch, Slot(slot), time_of(slot), body.into());
         ledger.apply(&entry, |_, _| {});
         entry

@@ -5,6 +5,7 @@
 
 use anyhow::{bail, ensure};
 use archive::Archive;
+use client::Decision;
 use types::{Annotations, Choice, Outcome, Resolving, ResolvingMode};
 
 use super::catch_up::catch_up;
@@ -21,11 +22,7 @@ pub fn complete_binding(sender: &mut Sender, archive: &Archive) -> anyhow::Resul
         is_finalized(sender)?,
         "nothing was done, since the cluster uses an earlier release's rules; {FINALIZE}"
     );
-    let send = |sender: &mut Sender, mode, millis| {
-        send_to_every_shard(sender, &[(Resolving::without_exception(mode, millis), Annotations::default())])
-    };
-    let has_ended =
-        send(sender, ResolvingMode::AskIfBound, 0)?.iter().all(|it| Resolving::is_bound(&it.payload));
+    let has_ended = has_binding_ended(sender)?;
     if !has_ended {
         catch_up(sender, archive)?;
     }
@@ -37,9 +34,22 @@ pub fn complete_binding(sender: &mut Sender, archive: &Archive) -> anyhow::Resul
     if !has_ended {
         // It is read last, so that it covers an expiry during the binding.
         let since = patiently(|| archive.read(|view| view.coverage()))?.since;
-        send(sender, ResolvingMode::EndBinding, since.map_or(0, |it| it.millis()))?;
+        tell_shards(sender, ResolvingMode::EndBinding, since.map_or(0, |it| it.millis()))?;
     }
     Ok(())
+}
+
+/// Ends the binding of a cluster that has never had an archive, and so has had no choice.
+pub fn forgo_binding(sender: &mut Sender) -> anyhow::Result<()> {
+    tell_shards(sender, ResolvingMode::EndBinding, 0).map(drop)
+}
+
+fn has_binding_ended(sender: &mut Sender) -> anyhow::Result<bool> {
+    Ok(tell_shards(sender, ResolvingMode::AskIfBound, 0)?.iter().all(|it| Resolving::is_bound(&it.payload)))
+}
+
+fn tell_shards(sender: &mut Sender, mode: ResolvingMode, millis: u64) -> anyhow::Result<Vec<Decision>> {
+    send_to_every_shard(sender, &[(Resolving::without_exception(mode, millis), Annotations::default())])
 }
 
 /// Binds the archive's choices that have been carried out. Returns those that must wait for memory, or for the upgrade to be finalized.

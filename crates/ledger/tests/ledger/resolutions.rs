@@ -440,3 +440,21 @@ fn a_new_debit_is_declined_after_a_partial_reversal_that_found_no_account_before
         assert_eq!((reply.outcome, reply.balance), (Outcome::ALREADY_REVERSED, 100));
     }
 }
+
+#[test]
+fn a_shard_that_is_migrated_from_rules_8_waits_for_binding_through_a_checkpoint_and_never_again() {
+    let shard = &mut shard_under(RulesVersion::SPLITS, Settings::default(), 1);
+    let scope = types::Scope {
+        had_unheeded_choices: true,
+        ..types::Scope::new(shard.id, types::Buckets::ALL, Vec::new())
+    };
+    (shard.rules, shard.scope) = (RulesVersion::CURRENT, Some(scope));
+    for is_bound in [false, true] {
+        shard.apply_frames(&[]);
+        shard.snapshot(4096);
+        shard.ledger = shard.load().unwrap();
+        let outcome = shard.ask(&event_of(1, id(1), row(7), EUROS)).outcome;
+        assert_eq!(outcome, if is_bound { Outcome::OK } else { Outcome::ARCHIVE_BEHIND });
+        about_the_fence(shard, ResolvingMode::EndBinding, 0);
+    }
+}

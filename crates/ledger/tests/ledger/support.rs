@@ -140,7 +140,7 @@ impl Shard {
         } else {
             buckets.end = first_bucket;
         }
-        (self.scope, self.epoch) = (Some(Scope { shard: self.id, buckets, splits }), Epoch(self.epoch.0 + 1));
+        (self.scope, self.epoch) = (Some(Scope::new(self.id, buckets, splits)), Epoch(self.epoch.0 + 1));
     }
 
     pub fn new_id(&mut self) -> RequestId {

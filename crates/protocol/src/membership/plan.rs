@@ -620,6 +620,7 @@ impl<'a> View<'a> {
         let next = Configuration {
             epoch: old.epoch.next(),
             version: self.version_for(members),
+            had_unheeded_choices: old.had_unheeded_choices || old.version < Version::CHECKED,
             members: members.iter().map(|it| (it, self.heard[&it].incarnation)).collect(),
             retired,
             retired_from,

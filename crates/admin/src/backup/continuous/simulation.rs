@@ -41,7 +41,7 @@ impl Shard {
     fn commit(&mut self, shard: ShardId, slot: Slot, has_commands: bool, records: bool) {
         let mut body = Vec::new();
         Entry::push_frame(&mut body, ReplicaId(0), if has_commands { b"commands" } else { b"" });
-        Entry::push_scope(&mut body, &Scope { shard, buckets: Buckets::ALL, splits: self.splits.clone() });
+        Entry::push_scope(&mut body, &Scope::new(shard, Buckets::ALL, self.splits.clone()));
         if records {
             let recorded = self.log.iter().flat_map(Entry::recorded).map(|it| it.slot).max();
             let due = self.log.iter().filter(|it| has_record_to_come(it) && Some(it.point.slot) > recorded);

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use admin::exceptions::complete_binding;
+use admin::exceptions::{complete_binding, forgo_binding};
 use anyhow::{Context, bail, ensure};
 use arbiter::{Arbiter, ClusterRecord, VoterStatus};
 use archive::{Archive, ArchiveError, Place};
@@ -170,10 +170,20 @@ impl Upgrade<'_> {
 
     /// Gives each resolution that the archive has to the shard of its account, which then refuses its event from any sender.
     fn bind_resolutions(&self) -> anyhow::Result<()> {
-        let Some(place) = &self.cluster.archive else { return Ok(()) };
+        const WAITS: &str = "a cluster from release 0.3 refuses the events of earlier purchases until `clear` or `resolve` has run \
+            with its archive";
+        let Some(place) = &self.cluster.archive else {
+            // Only a migrated cluster needs this, so a host without an issuer's certificate can still finalize any other.
+            let forgo = || forgo_binding(&mut Books::sender(&self.cluster, RATE)?);
+            match &self.cluster.archiver {
+                Some(_) => tracing::warn!("the cluster file names no `archive`; {WAITS}"),
+                None => _ = forgo().inspect_err(|error| tracing::warn!("{error:#}; {WAITS}")),
+            }
+            return Ok(());
+        };
         let archive = Archive::at(Place::at(place)?).of_cluster(self.cluster.id);
         if let Err(error @ ArchiveError::Absent(_)) = archive.progress() {
-            tracing::warn!("{error}; the next `clear` or `resolve` gives the shards any earlier resolutions");
+            tracing::warn!("{error}; {WAITS}");
             return Ok(());
         }
         complete_binding(&mut Books::sender(&self.cluster, RATE)?, &archive)

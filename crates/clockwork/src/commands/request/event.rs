@@ -36,7 +36,7 @@ pub struct Args {
     /// Leave the rest of the hold held after this advice or row, for further presentments
     #[arg(long)]
     keep_hold: bool,
-    /// Any text that a repeat must repeat, such as a row's acquirer reference number
+    /// Any text that a repeat must repeat. A row must have its acquirer reference number here
     #[arg(long, value_name = "TEXT")]
     digest: Option<String>,
     #[command(flatten)]
