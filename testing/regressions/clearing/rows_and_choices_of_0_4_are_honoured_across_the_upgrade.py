@@ -17,6 +17,7 @@ CARD = "4111111111111111"
 new, sys.argv[1] = os.path.abspath(sys.argv[1]), os.environ.get("CLOCKWORK_0_4") or give_up("it needs CLOCKWORK_0_4")
 c, purchase = Books(crash_after=400), key()
 c.open(1)
+c.ok("POST", "/v1/cards", {"number": "5555555555554444", "account": "1"})
 whole, stepless, bare, listed = (c.hold(1, 1000) for _ in range(4))
 c.ok("POST", f"1/holds/{listed}/captures", {"amount": "30"}, capture := key())
 HEAD = "account,hold,amount,type,step,reference\n"
