@@ -411,11 +411,10 @@ impl Ledger {
     ) -> Option<Progress> {
         let slot = entry.point.slot;
         assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
+        let mut must_wait = false;
         if let Some(scope) = self.new_scope_of(entry) {
             assert!(!is_speculative, "a change of scope cannot be undone");
-            if scope.had_unheeded_choices {
-                *self.state.fence = self.state.fence.waiting_through(entry.time.millis());
-            }
+            must_wait = scope.had_unheeded_choices;
             self.state.narrow(scope);
         } else if !is_speculative {
             self.tidy();
@@ -426,6 +425,9 @@ impl Ledger {
         *self.state.calendar = Calendar::after(before, entry);
         let now = self.time_of(entry);
         self.state.latest_millis = self.calendar().map_or(now, |it| it.latest()).millis();
+        if must_wait {
+            *self.state.fence = self.state.fence.waiting_through(self.state.latest_millis);
+        }
         self.state.idempotency_table.wall_millis = self.calendar().map(|it| it.wall.millis());
         self.state.begin_entry(now.millis());
         let results = Vec::with_capacity(Request::cost_within(entry.body.len()) * USUAL_RESULT_BYTES);

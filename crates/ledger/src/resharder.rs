@@ -152,7 +152,7 @@ impl Resharder {
     #[must_use]
     pub fn awaiting_archive(mut self) -> Self {
         let fence = &mut self.ledger.state.fence;
-        **fence = fence.waiting_through(self.time.millis());
+        **fence = fence.waiting_through(self.wall.millis());
         self
     }
 
