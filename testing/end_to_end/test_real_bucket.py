@@ -57,6 +57,22 @@ def test_backups_are_whole_and_restore_whichever_calls_fail(cluster, relay, tmp_
     assert balances == [1000, 1000 - taken]
 
 
+def test_a_follower_that_is_killed_loses_no_moment_whichever_calls_fail(cluster, relay, tmp_path):
+    slots = []
+    while len(slots) < 3 or not has_met_every_fault(relay, "PUT"):
+        follower = cluster.start("backup --follow --to s3://vault/followed", through=relay.keys)
+        eventually("the backup", lambda: cluster.request("status")["backup"])
+        slots.append(cluster.request("authorize --account 7 --amount 1")["slot"])
+        eventually("the payment", lambda: cluster.request("status")["backup"]["slot"] >= slots[-1])
+        follower.process.kill()
+        follower.process.wait()
+    sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --without-archive"
+    for name, moment, balance in (("latest", "", 1000 - len(slots)), ("earlier", f"--at-slot {slots[1]}", 998)):
+        finish(cluster, relay, f"restore --from s3://vault/followed {moment} --dir {tmp_path}/{name} --spares 1 {sizes}")
+        with Cluster(tmp_path / name, crash_after=5000, spares=1) as restored:
+            assert restored.request("balance --account 7")["balance"] == balance
+
+
 def test_an_archiver_that_is_killed_as_it_publishes_resumes_and_has_each_payment_once(cluster, store, relay):
     archive, paid = "archive --to s3://vault/feed --file-seconds 1", []
     while len(paid) < 3 or not has_met_every_fault(relay, "PUT"):

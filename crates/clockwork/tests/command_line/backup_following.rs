@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 use std::{env, fs};
 
-use admin::backup::Progress;
+use admin::backup::{Backup, Progress};
 use archive::{Place, format_time};
 use check::{Class, Record};
 use harness::Layout;
@@ -276,7 +276,18 @@ fn old_moments_expire_and_a_damaged_base_is_passed_over() {
     let slot_of =
         |base: &&PathBuf| base.to_str().unwrap().rsplit('-').nth(2).unwrap().parse::<u64>().unwrap();
     let newest = bases.iter().max_by_key(slot_of).unwrap();
+    let mut heir = harness.cluster().clone();
+    heir.id.0 ^= 1;
+    let configurations = || {
+        Backup::open(Place::at(saved.to_str().unwrap()).unwrap())
+            .unwrap()
+            .summary()
+            .configurations_for(&heir)
+            .unwrap()
+    };
+    let from_the_newest = configurations();
     fs::write(newest, "damage").unwrap();
+    assert_eq!(configurations(), from_the_newest, "machines that use different bases make one cluster");
     let passed_over = harness.run("backup --verify saved --json").exits(0);
     assert!(passed_over.stderr.contains("another base") && passed_over.json()["rebuilt"] == whole["rebuilt"]);
     fs::remove_file(newest).unwrap();

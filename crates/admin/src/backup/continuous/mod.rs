@@ -20,6 +20,8 @@ mod names;
 mod reader;
 mod records;
 #[cfg(test)]
+mod sample;
+#[cfg(test)]
 mod simulation;
 mod survey;
 mod tail;
