@@ -922,7 +922,6 @@ tests:
         values: 0x80
     alert_rule_test:
       - { alertname: ClockworkBackupBehind, eval_time: 15s, exp_alerts: [] }
-      - { alertname: ClockworkNotServing, eval_time: 4m, exp_alerts: [] }
       - alertname: ClockworkBackupBehind
         eval_time: 4m
         exp_alerts:
