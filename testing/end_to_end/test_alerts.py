@@ -37,11 +37,13 @@ def metrics(pages, cluster):
 
 @pytest.fixture
 def other_metrics(cluster, card, tmp_path):
-    """An edge's, once it has answered a request, and an archiver's."""
-    archiver = cluster.start(f"archive --to {tmp_path} --metrics 127.0.0.1:0")
-    urls = cluster.status()["edges"][0]["metrics_url"], archiver.wait_for(r"metrics at (\S+)\n")[1]
+    """An edge's, once it has answered a request, an archiver's and a backup's."""
+    lines = f"archive --to {tmp_path}/archive", f"backup --follow --to {tmp_path}/backup"
+    readers = [cluster.start(f"{line} --metrics 127.0.0.1:0") for line in lines]
+    urls = cluster.status()["edges"][0]["metrics_url"], *(it.wait_for(r"metrics at (\S+)\n")[1] for it in readers)
     yield "".join(urlopen(url).read().decode() for url in urls)
-    archiver.kill()
+    for reader in readers:
+        reader.kill()
 
 
 def test_the_metrics_follow_prometheus_conventions(pages):

@@ -61,9 +61,9 @@ def test_a_follower_that_is_killed_loses_no_moment_whichever_calls_fail(cluster,
     slots = []
     while len(slots) < 3 or not has_met_every_fault(relay, "PUT"):
         follower = cluster.start("backup --follow --to s3://vault/followed", through=relay.keys)
-        eventually("the backup", lambda: cluster.request("status")["backup"])
+        eventually("the backup", lambda: cluster.status()["backup"])
         slots.append(cluster.request("authorize --account 7 --amount 1")["slot"])
-        eventually("the payment", lambda: cluster.request("status")["backup"]["slot"] >= slots[-1])
+        eventually("the payment", lambda: cluster.status()["backup"]["slot"] >= slots[-1])
         follower.process.kill()
         follower.process.wait()
     sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --without-archive"

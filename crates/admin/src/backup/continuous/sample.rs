@@ -30,7 +30,7 @@ fn each_moment_of_the_sample_has_just_its_shards_and_accounts() {
     assert_eq!(counts(When::Latest), (3, 22));
     // In that release a slot's number was its time.
     let time = UnixTime(0) + Duration::from_millis(OPENED[1].0);
-    assert_eq!([time - Duration::from_millis(1), time].map(|it| counts(When::Time(it))), around[1]);
+    assert_eq!([UnixTime(time.0 - 1), time].map(|it| counts(When::Time(it))), around[1]);
 }
 
 #[test]

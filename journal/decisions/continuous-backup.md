@@ -1,0 +1,75 @@
+# How does a backup keep up with the cluster, and restore any moment?
+
+**Answer.** A follower outside the cluster writes each shard's log to a place in immutable files whose names say how they join, and adds a checkpoint whenever the log has outgrown the last. A moment is one slot for all shards.
+Decided on 2027-01-10. It stands, and builds on [the full backup](backup.md).
+
+## The problem
+
+We tried a disaster as an operator would: take a backup, post 80.00, block a card, open an account, lose the cluster, and restore. The money was back, the card was unblocked, the account was unknown, and every
+gateway's certificate was refused. In another trial the archive lacked one change that the backup had, and that turned the clearing rows of all ten sales which the ledger had forgotten into `too_old` exceptions.
+A backup that is under a second old is nearly always ahead of the archive, so that would have become the usual case.
+
+The peak writes about 9 TB of log a day. At four files a second a shard has 2.4 million files after a week, even if it is idle.
+
+## The options
+
+Only the chosen ones were built. The others were judged on paper.
+
+| Question | Option | Result |
+| --- | --- | --- |
+| What is kept? | Frequent full backups, as before. | Each copies everything, and all since the last is lost. |
+| | The archive's changes on top of a full backup. | The feed has no profiles and no remembered requests, so a retry could be applied twice. |
+| | **Checkpoints and the log.** | A replay is what a node does anyway, and the log's records check it (Rule 4). |
+| Who keeps the log for a slow follower? | The nodes, as for a joiner. | A dead follower would stop payments. |
+| | **Nobody.** | The backup gets a gap, and an alert says so. |
+| How are files found? | One manifest that is rewritten. | It grows with the backup's age, and two followers can overwrite each other's. |
+| | List every segment. | A bucket lists 1,000 names a call, so one shard's week takes 2,400 calls. |
+| | **Volumes of 1,000 segments, with a summary each.** | A week is about 5,000 names for each shard. Small segments are packed when their volume closes. |
+| How does a child begin? | With a checkpoint of its own. | No moment can be restored while that is copied, which takes minutes at full size. |
+| | **Its first volume names its parent's.** | A split leaves no gap. A restart of the follower uses the same link. |
+| How are parts shared? | By hash, in one folder. | To remove one base, expiry must read every base's list. At the peak that is a thousand lists. |
+| | **Only with the previous base, where they lie.** | Expiry reads the lists of a base's neighbours. |
+| What is a cut? | A manifest that names files of the continuous backup. | Expiry and packing must spare them, and no tool can move it alone. |
+| | **A copy.** | It costs a copy, but a restore needs none: `--at-slot` gives every machine the same cluster, as the new cluster's digest covers only the slot and where each log ends. |
+| Which history has a slot after an accepted loss? | The one that the cluster went on with. | It exists only if the new base happens to be old enough, so a slot's meaning would change as files arrive. |
+| | **The older one.** | A slot never changes its meaning, and the lost answers can be got back. |
+| How does `status` learn the latest moment? | It reads the place. | It needs a new key in the cluster file and the bucket's keys, and the status page cannot do it. |
+| | **The follower tells a few nodes.** | It needs no setting. A node forgets it when it restarts, so the follower has metrics too. |
+
+We left out taking each shard to its own end when one is down. That is no moment of the ledger, and it would break transfers between shards.
+
+## Filling the archive
+
+The restore replays each shard from a base before the archive's end, and makes the feed's blocks again. It writes the archive's files on the way, and commits them at the end, because only then have the
+replayed results been checked and the two histories compared. The follower keeps a base from before the archive's end for this, and a cut starts from that base.
+
+## Keeping the gateways' certificates
+
+| Option | Result |
+| --- | --- |
+| Keep the cluster's ID. | Old folders and the archive could not tell the two clusters apart. |
+| Name the old cluster in all new certificates, and revoke the old nodes. | Gateways need no new file. But a node that the copy of the authority has not heard of gets in, and a gateway still pays into an old node that comes back. |
+| A second certificate on each router, chosen by the name that the caller asks for. | Gateways still pay into old nodes, and every listener needs two sets of credentials. |
+| **A line in `authorities.pem` that moves the old gateways and issuers to the new cluster.** | Gateways need the new public files, which they get with the new addresses. They then refuse old nodes by name, with no revocation. |
+
+## What we got wrong
+
+- A base first offered every slot after its own. A new cluster's first checkpoint has slot 0, so the backup claimed to reach back to 1970, and a time before its start was answered with a slot that had an empty ledger. A base now offers moments from its next entry on.
+- Expiry first asked only that the cluster's wall clocks and the follower's agree. One bad time server moves both, and a leap of eight days would have removed the whole week. The count of slots must now agree too, and the follower's clock runs on from its start.
+- The nodes first logged every stream of a feed's reader. An archiver opens one every second to see whom it reaches, which made 54 to 110 lines a minute on each node.
+
+## What was measured
+
+One run of the dev profile, on 32 cores that other work kept at a load over 100. It had two shards of two replicas, a folder, `--keep 20s`, and `load --accounts 100000 --gateways 4 --rate 100000 --seconds 45`.
+The age of the latest moment was read from the follower's metrics 7 times a second.
+
+| | |
+| --- | --- |
+| Age of the latest moment | 0.41 s at the median, 0.66 s at p99, 0.78 s at most |
+| The follower | 0.06 cores, and 62 MB at most |
+| Restoring 4.3 million remembered requests, with the archive filled | 4.6 s |
+
+The peak, the cost to the servers, and a restore of 80 million accounts were not measured.
+
+`continuous/simulation.rs` runs the decisions against splits, losses, overwritten logs and kills with writes on their way. It passed 600 seeds, with `CLOCKWORK_BACKUP_SEEDS=600 cargo test -p clockwork-admin every_offered`.
+It does not drive the follower's threads, packing or the removal of parts. The tests on real processes do.
