@@ -911,6 +911,23 @@ tests:
               summary: "The archive is over two minutes behind, or cannot be read"
               runbook: docs/operating/runbook.md#clockworkarchivebehind
 
+  - name: fires when a file of the archive stays broken, but not if it is written again
+    interval: 15s
+    input_series:
+      - series: clockwork_archive_broken_files{job="clockwork", instance="a"}
+        values: 0 1x80
+      - series: clockwork_archive_broken_files{job="clockwork-well", instance="b"}
+        values: 0 1 1 0x80
+    alert_rule_test:
+      - { alertname: ClockworkArchiveDamaged, eval_time: 30s, exp_alerts: [] }
+      - alertname: ClockworkArchiveDamaged
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: { job: clockwork, severity: critical }
+            exp_annotations:
+              summary: "The archive has a missing or damaged file that has not been written again"
+              runbook: docs/operating/runbook.md#clockworkarchivedamaged
+
   - name: fires when the backup stands still or its follower is down, but not while it follows
     interval: 15s
     input_series:
@@ -947,23 +964,6 @@ tests:
             exp_annotations:
               summary: "Some moments of the last hour cannot be restored"
               runbook: docs/operating/runbook.md#clockworkbackupgap
-
-  - name: fires when a file of the archive stays broken, but not if it is written again
-    interval: 15s
-    input_series:
-      - series: clockwork_archive_broken_files{job="clockwork", instance="a"}
-        values: 0 1x80
-      - series: clockwork_archive_broken_files{job="clockwork-well", instance="b"}
-        values: 0 1 1 0x80
-    alert_rule_test:
-      - { alertname: ClockworkArchiveDamaged, eval_time: 30s, exp_alerts: [] }
-      - alertname: ClockworkArchiveDamaged
-        eval_time: 2m
-        exp_alerts:
-          - exp_labels: { job: clockwork, severity: critical }
-            exp_annotations:
-              summary: "The archive has a missing or damaged file that has not been written again"
-              runbook: docs/operating/runbook.md#clockworkarchivedamaged
 
   - name: fires when every edge is down or not ready, but not while one is ready
     interval: 15s
