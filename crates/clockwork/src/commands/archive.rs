@@ -7,10 +7,10 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
-use admin::backup::Backup;
+use admin::backup::{Backup, BackupError, When};
 use admin::bulk::Sender;
 use admin::exceptions::{Cases, await_archive, complete_binding};
-use anyhow::{Context, ensure};
+use anyhow::{Context, anyhow};
 use archive::{Archive, Limits, Options, Place, Status, Writer};
 use client::feed::Sources;
 use config::Cluster;
@@ -162,13 +162,17 @@ fn bind_restored_resolutions(archive: &Archive, connect: impl FnOnce() -> anyhow
 
 /// The backup at `name`, if the cluster was restored from it. Another would be passed over, and nothing be taken out.
 fn open_origin(name: &str, sources: &Sources) -> anyhow::Result<Backup> {
-    let backup = Backup::open(Place::at(name)?)?;
-    let (origin, manifest) = (sources.lineage(ShardId(0))?.origin, backup.summary());
-    ensure!(
-        origin.is_some_and(|it| (it.cluster, it.slot) == (manifest.cluster, manifest.slot)),
-        "this cluster was not restored from {name}; give --backup the place of the backup that it was restored from"
-    );
-    Ok(backup)
+    let other = || {
+        anyhow!(
+            "this cluster was not restored from {name}; give --backup the place of the backup that it was restored from"
+        )
+    };
+    let origin = sources.lineage(ShardId(0))?.origin.ok_or_else(other)?;
+    match Backup::open_at(Place::at(name)?, When::Slot(origin.slot)) {
+        Ok(backup) if backup.summary().cluster == origin.cluster => Ok(backup),
+        Ok(_) | Err(BackupError::NotContinuous(..)) => Err(other()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Whether the nodes keep the feed for the archive at `place`. A second archive must not let them drop what the first lacks.
