@@ -186,6 +186,10 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [one-reference-is-posted-once](decisions/one-reference-is-posted-once.md) | One reference is posted once |
 | [pause-points](decisions/pause-points.md) | Pause points in the test build |
 | [quick-ci](decisions/quick-ci.md) | A quicker gate that drops no check |
+| [calendar](decisions/calendar.md) | What must the ledger and the archive do when ledger time is not the wall clocks'? |
+| [continuous-backup](decisions/continuous-backup.md) | How does a backup keep up with the cluster, and restore any moment? |
+| [simulator-without-luck](decisions/simulator-without-luck.md) | The simulator's tests without luck |
+| [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
 
 ## Old words and paths
 
