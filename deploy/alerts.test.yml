@@ -625,6 +625,7 @@ tests:
       - series: clockwork_time_gap_seconds{job="clockwork", instance="c"}
         values: 30x8
     alert_rule_test:
+      - { alertname: ClockworkTimeGap, eval_time: 0s, exp_alerts: [] }
       - alertname: ClockworkTimeGap
         eval_time: 1m
         exp_alerts:
