@@ -40,7 +40,10 @@ impl World {
         let rng = self.streams.of(Stream::Retries);
         let lag = if rng.one_in(2) { 0 } else { rng.spread(1..=1_000) as usize };
         let archive = &self.reader.changes[..self.reader.changes.len().saturating_sub(lag)];
-        let Some((slot, end)) = archive.last().map(|change| (change.position.slot, change.time)) else {
+        // Each shard has a ledger time of its own, so only the account's shard can say how far its changes are complete.
+        let Some(slot) = archive.last().map(|change| change.position.slot) else { return Ok(()) };
+        let shard = self.reader.shard_for(ask.account, slot);
+        let Some(end) = archive.iter().rfind(|it| it.position.shard() == shard).map(|it| it.time) else {
             return Ok(());
         };
         let Some(branch) = self.reader.branch_for(ask.account, slot) else { return Ok(()) };
