@@ -160,6 +160,7 @@ impl Probe {
     const RARE: &[Self] = &[
         Self::UnhealthyClock,
         Self::LedgerTimeJumped,
+        Self::SealedForTime,
         Self::SealedForSlowness,
         Self::SplitGivenUp,
         Self::VoterDropped,
