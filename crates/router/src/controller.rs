@@ -59,6 +59,19 @@ impl Controller {
         }
     }
 
+    /// Takes up how long a shard's answers take without any queue.
+    pub(crate) fn set_least_latency(&mut self, shard: ShardId, latency: Duration) {
+        self.add_quota_controllers(shard.index() + 1);
+        self.quota_controllers[shard.index()].least_latency = latency;
+    }
+
+    fn add_quota_controllers(&mut self, shards: usize) {
+        let grid = self.shared.config.grid;
+        let routers = grid.routers_of_a_replica() * usize::from(grid.replicas);
+        let shards = shards.max(self.quota_controllers.len());
+        self.quota_controllers.resize_with(shards, || QuotaController::among(routers));
+    }
+
     /// Takes up the ledger's time, by which an ID from the future is told.
     pub(crate) fn set_ledger_millis(&self, millis: u64) {
         let rounded = millis.next_multiple_of(LEDGER_TIME_STEP_MILLIS);
@@ -98,9 +111,7 @@ impl Controller {
         if now >= self.next_review {
             self.next_review = now + BETWEEN_REVIEWS;
             let shards = self.shared.shard_limit();
-            let grid = self.shared.config.grid;
-            let routers = grid.routers_of_a_replica() * usize::from(grid.replicas);
-            self.quota_controllers.resize_with(shards, || QuotaController::among(routers));
+            self.add_quota_controllers(shards);
             // With no gateways there are only old quotas to wind down.
             for _ in 0..shards.min(if traffic.connections == 0 { 1 } else { SHARDS_IN_A_REVIEW }) {
                 self.reviewed = (self.reviewed + 1) % shards;

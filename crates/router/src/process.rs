@@ -105,6 +105,9 @@ impl Process {
             .take_crowds()
             .into_iter()
             .for_each(|(shard, crowd)| controller.set_crowd(shard, crowd, routers));
+        for (shard, latency) in self.forwarder.take_least_latencies() {
+            controller.set_least_latency(shard, latency);
+        }
         controller.set_ledger_millis(self.forwarder.ledger_millis());
         if let Some((shard, senders)) = controller.poll_top_senders() {
             self.forwarder.set_own_senders(shard, senders);

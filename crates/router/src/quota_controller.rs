@@ -14,6 +14,10 @@
 //! up to it would last, however unequal. So a router with a smaller quota accepts a longer latency. It then grows
 //! while the others shrink, until all have the same, and no router need hear of another. (FAST TCP shares a link
 //! in much this way.)
+//!
+//! Between distant sites most of a latency is no queue, and no quota could shorten it. So all of this goes by what is left
+//! beyond the shard's *least latency*, which follows from the measured round trips. The quickest answer so far would not do: a
+//! failover can move a shard further away, and a queue that stands would pass for distance.
 
 use std::time::Duration;
 
@@ -53,6 +57,8 @@ const MOST_GROWTH: f64 = 2.0;
 pub struct QuotaController {
     /// How many more routers feed the same shard.
     other_routers: usize,
+    /// How long an answer takes without any queue.
+    pub least_latency: Duration,
     answered: usize,
     /// The mean cost of the requests of the last window that had answers.
     usual_cost: usize,
@@ -141,7 +147,8 @@ impl QuotaController {
             if let Some(quota_state) = &mut self.quota_state {
                 let most = in_flight_limit.size() / PARTS_OF_THE_LIMIT;
                 let least_queue = (LEAST_QUEUE * self.usual_cost).min(most).max(LEAST_QUEUE);
-                quota_state.adjust(timed, now - timed.came, is_answered, least_queue, self.other_routers + 1);
+                let (waited, routers) = (now - timed.came, self.other_routers + 1);
+                quota_state.adjust(timed, waited, self.least_latency, is_answered, least_queue, routers);
                 in_flight_limit.set_quota(quota_state.quota);
             }
             self.timed.take_if(|_| is_answered);
@@ -181,8 +188,10 @@ impl QuotaController {
             (self.answered - answered_before, (taken + refused).saturating_sub(taken_before));
         // A long stall can fill one window, but its backlog drains in the next. If no answer came, the shard is
         // waiting for a failover, and has shown nothing about its speed.
-        let is_standing = answered > 0 && least_taken > answered / 2;
-        let has_queue = answered > 0 && least_taken > answered / 8;
+        let on_their_way = (answered as f64 * self.least_latency.div_duration_f64(WINDOW)) as usize;
+        let queued = least_taken.saturating_sub(on_their_way);
+        let is_standing = answered > 0 && queued > answered / 2;
+        let has_queue = answered > 0 && queued > answered / 8;
         let is_swamped = has_queue && excess > answered / 16;
         // Behind a slow disk there is always a queue, and bursts alone can leave it longer at the ends of two windows.
         let has_grown = least_taken + refused > self.window.least_taken_before + answered / 16;
@@ -230,12 +239,13 @@ impl QuotaState {
         &mut self,
         timed: Timed,
         waited: Duration,
+        least_latency: Duration,
         is_answered: bool,
         least_queue: usize,
         routers: usize,
     ) {
         let in_flight = timed.peak_in_flight as f64;
-        let wanted = self.latency + LATENCY_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
+        let wanted = least_latency + self.latency + LATENCY_OF_THE_SMALLEST.div_f64(in_flight.sqrt());
         let floor = least_queue as f64 / timed.queue as f64;
         let floor = LONGEST_LATENCY.div_duration_f64(waited).clamp(floor / routers as f64, floor);
         let scale = wanted.div_duration_f64(waited).max(floor);
@@ -248,6 +258,8 @@ impl QuotaState {
     }
 }
 
+#[cfg(test)]
+mod distance;
 #[cfg(test)]
 mod whole_overload;
 

@@ -132,7 +132,7 @@ impl Node {
         if is_due { contacts } else { contacts - resting }
     }
 
-    fn member_set(&self) -> ReplicaSet {
+    pub(super) fn member_set(&self) -> ReplicaSet {
         self.configuration.as_ref().map_or(ReplicaSet::EMPTY, Configuration::member_set)
     }
 }

@@ -95,6 +95,8 @@ pub struct Node {
     routers: Routers,
     /// What it last told routers of its shard.
     told_view: ShardView,
+    /// As of the last tick, for that view.
+    commit_millis: u8,
     /// As of the last tick.
     id_room: Option<types::IdRoom>,
     sick_replica: Option<ReplicaId>,
@@ -167,6 +169,7 @@ impl Node {
             sequencer: Sequencer::new(&cx),
             routers: Routers::default(),
             told_view: ShardView::default(),
+            commit_millis: 0,
             id_room: None,
             sick_replica: None,
             senders: Default::default(),

@@ -42,6 +42,7 @@ impl Node {
             shard_map: configuration.map(|it| it.shard_map().first()),
             id_room: self.id_room,
             top_senders: self.senders.total.nonempty(),
+            commit_millis: self.commit_millis,
         }
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 use types::ReplicaId;
 
 use super::Node;
+use crate::Timing;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::path_health::Verdict;
 use crate::recovery::join::Sources;
@@ -13,9 +14,21 @@ impl Node {
     /// Once a slot.
     pub(super) fn measure_paths(&mut self) {
         self.cx.set_round_trip(self.round_trip());
+        self.measure_commit();
         let is_disk_late = self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_late(&self.cx));
         self.peers.judge_paths(&self.cx, is_disk_late);
         self.sick_replica = self.replica_of_sick_site().filter(|_| self.hears_router_of_own_site());
+    }
+
+    /// Every router is told at once when the figure changes, so it ignores small changes.
+    fn measure_commit(&mut self) {
+        const LEAST_CHANGE_MILLIS: u8 = 4;
+        let to_members = self.member_set().iter().filter_map(|it| Some(self.peers.round_trip(it)?.0));
+        let commit = to_members.max().unwrap_or_default().min(Timing::LONGEST_ROUND_TRIP);
+        let millis = u8::try_from(commit.as_millis()).unwrap_or(u8::MAX);
+        if millis.abs_diff(self.commit_millis) >= LEAST_CHANGE_MILLIS {
+            self.commit_millis = millis;
+        }
     }
 
     /// One that is kept out for its poor path, and whose site has no member.

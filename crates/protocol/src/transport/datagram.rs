@@ -311,9 +311,11 @@ impl Header {
         match self {
             _ if self.version() < Version::RELEASE_0_5 => {}
             Self::Frame(it) => out.extend(it.heartbeat.iter().flat_map(|it| it.steady_seconds.to_le_bytes())),
-            Self::ToRouter(it) => out
-                .extend(it.heartbeat.iter().flat_map(|it| it.ledger_time).flat_map(|it| it.0.to_le_bytes())),
-            Self::ToReplica(_) => {}
+            Self::ToRouter(SessionHeader { heartbeat: Some(it), .. }) => {
+                out.extend(it.ledger_time.iter().flat_map(|it| it.0.to_le_bytes()));
+                out.extend(it.view.map(|it| it.commit_millis));
+            }
+            _ => {}
         }
         out.extend_from_slice(piece[0]);
         out.extend_from_slice(piece[1]);
@@ -345,7 +347,10 @@ impl Header {
             _ if Version(version.into()) < Version::RELEASE_0_5 => {}
             Self::Frame(FrameHeader { heartbeat: Some(it), .. }) => it.steady_seconds = rest.u32()?,
             Self::ToRouter(SessionHeader { heartbeat: Some(it), .. }) => {
-                it.ledger_time = Some(UnixTime(rest.u64()?))
+                it.ledger_time = Some(UnixTime(rest.u64()?));
+                if let Some(view) = &mut it.view {
+                    view.commit_millis = rest.u8()?;
+                }
             }
             _ => {}
         }
@@ -446,6 +451,7 @@ mod tests {
             shard_map,
             id_room: Some(types::IdRoom { budget_bytes: most, free_parts: u8::MAX }),
             top_senders,
+            commit_millis: u8::MAX,
         });
         let heartbeat = Some(SessionHeartbeat {
             link: LinkState::largest(),

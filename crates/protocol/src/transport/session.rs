@@ -149,6 +149,9 @@ pub struct ShardView {
     pub id_room: Option<IdRoom>,
     /// Who has then sent most, through all routers.
     pub top_senders: Option<TopSenders>,
+    /// About how long the farthest member makes a commit take. It follows the header with the ledger time, since version 17.
+    #[serde(skip)]
+    pub commit_millis: u8,
 }
 
 /// Which end of a session this is, and what that end tells the other.

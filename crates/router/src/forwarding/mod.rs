@@ -139,6 +139,8 @@ struct Context {
     /// The largest UDP payload that reaches each process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
     new_crowds: BTreeMap<ShardId, Option<Crowd>>,
+    /// The least latencies that have changed since they were last taken.
+    new_least_latencies: BTreeMap<ShardId, Duration>,
     /// What has been heard of splits, and from which shard, until the forwarder has taken it up.
     split_news: BTreeMap<ShardId, SplitNews>,
     /// Likewise the requests that a route has handed back, as they may be another's.
@@ -275,6 +277,7 @@ impl Forwarder {
             newly_late: 0,
             datagram_bytes: BTreeMap::new(),
             new_crowds: BTreeMap::new(),
+            new_least_latencies: BTreeMap::new(),
             split_news: BTreeMap::new(),
             strays: Vec::new(),
             knows_of_splits: false,
@@ -355,6 +358,11 @@ impl Forwarder {
     /// How much space the shards have for new IDs, where that has changed since the last call.
     pub(crate) fn take_crowds(&mut self) -> BTreeMap<ShardId, Option<Crowd>> {
         std::mem::take(&mut self.cx.new_crowds)
+    }
+
+    /// How long an answer takes without any queue, for each shard of which that has changed.
+    pub(crate) fn take_least_latencies(&mut self) -> BTreeMap<ShardId, Duration> {
+        std::mem::take(&mut self.cx.new_least_latencies)
     }
 
     /// About the ledger's time, or zero while no replica tells it.

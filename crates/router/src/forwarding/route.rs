@@ -40,6 +40,7 @@ pub struct Route {
     replacements: (ReplicaSet, ReplicaSet),
     /// The latest word of a serving replica.
     crowd: Option<Crowd>,
+    least_latency: Duration,
     /// Who has sent most through this router, while the memory for IDs is nearly full.
     own_senders: Option<TopSenders>,
     /// The process that is being probed, how many have been, and when the next is due.
@@ -81,6 +82,7 @@ impl Route {
             members: ReplicaSet::EMPTY,
             replacements: Default::default(),
             crowd: None,
+            least_latency: Duration::ZERO,
             own_senders: None,
             probe: (None, cx.config.grid.homes(shard).len(), cx.awake),
             filling: Filling::default(),
@@ -488,6 +490,11 @@ impl Route {
             self.manage_probe(cx);
         }
         let choice = self.choice(cx);
+        if let Some(latency) = choice.filter(|_| is_tick).map(|index| self.targets[index].least_latency())
+            && std::mem::replace(&mut self.least_latency, latency) != latency
+        {
+            cx.new_least_latencies.insert(self.shard, latency);
+        }
         for index in 0..self.targets.len() {
             if self.is_usable(cx, &self.targets[index]) {
                 (self.served_at, self.targets[index].usable_at) = (cx.awake, cx.awake);

@@ -115,6 +115,12 @@ impl Target {
         self.session.as_ref()?.delay()
     }
 
+    /// The whole milliseconds that its answer takes without any queue: the way there and back, and two commits (Rule 4).
+    pub fn least_latency(&self) -> Duration {
+        let round_trip = (self.delay().unwrap_or_default() * 2).min(protocol::Timing::LONGEST_ROUND_TRIP);
+        Duration::from_millis(round_trip.as_millis() as u64 + 2 * u64::from(self.view.commit_millis))
+    }
+
     /// Makes an attempt. If this is the local replica, the caller hands it the batch that is returned.
     pub fn attempt(&mut self, cx: &mut Context, mut pending: Pending) -> &protocol::Batch {
         pending.batch.attempt = cx.next_attempt();
