@@ -75,9 +75,9 @@ impl Context {
         context
     }
 
-    /// Lets the timeouts follow the longest round trip that the node depends on.
-    pub fn set_round_trip(&mut self, round_trip: Duration) {
-        self.timing = Timing::new(&self.config.settings, &self.config.tuning).at(round_trip);
+    /// Lets the timeouts follow the longest round trip that the node depends on, and its shard's pace.
+    pub fn set_timing(&mut self, round_trip: Duration, pace: u8) {
+        self.timing = Timing::new(&self.config.settings, &self.config.tuning).paced(pace).at(round_trip);
         self.slots_in_round_trip = self.timing.slots_in(round_trip);
     }
 

@@ -36,6 +36,7 @@ mod recovery;
 mod status;
 mod timing;
 pub mod transport;
+mod witness_pace;
 
 pub use event::{
     Cause, Contradictor, Disagreement, Drain, DrainBlocker, Event, Fatal, Names, Reason, Stuck, Unhealthy,
@@ -46,7 +47,7 @@ pub use io::{
 pub use membership::peers::Heard;
 pub use membership::split::{SplitOrder, SplitRefusal};
 pub use membership::{change, keep, lease, plan, recover, trim};
-pub use node::{FeedService, MOST_CALLS_IN_TURN, Node, Workload};
+pub use node::{FeedService, Node, Workload};
 pub use ordering::agreement::Agreement;
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::loan::{Applied, Loan};
@@ -54,3 +55,4 @@ pub use ordering::sequencer::{Batch, Reply};
 pub use status::{CheckpointStatus, Counters, Holdup, Progress, Stage, State, Status};
 pub use timing::{AwakeClock, Timing};
 pub use transport::datagram;
+pub use witness_pace::most_witnesses;

@@ -14,6 +14,8 @@ use crate::transport::batches_for_a_replica;
 pub struct Timing {
     /// The length of a slot (1 ms).
     pub slot: Duration,
+    /// Sequencers fill one in so many slots (1, and up to 8 with a witness on a busy spare).
+    pub pace: u8,
     /// A sequencer closes a slot this long before its end (0.25 ms). A command may not go into a slot that has ended
     /// (Rule 14), so a sequencer that aimed at the very end would always be too late for the newest requests.
     pub close_lead: Duration,
@@ -200,6 +202,7 @@ impl Timing {
         let losses = slot * (tuning.loss_bound + 1);
         Self {
             slot,
+            pace: 1,
             close_lead: (slot / 4).min(Duration::from_micros(250)),
             send_lead: (slot / 5).min(Duration::from_micros(200)),
             skew_bound,

@@ -13,10 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use protocol::{
-    Action, CallId, Config, MOST_CALLS_IN_TURN, Node, Now, PeerRequest, TransferReply, TransferRequest,
-    Workload,
-};
+use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply, TransferRequest, Workload};
 use types::planted::Bug;
 use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId, ShardSet};
 
@@ -280,7 +277,7 @@ impl Members {
         let is_mute = self.replica.as_ref().is_some_and(|replica| replica.is_mute());
         let is_fit = self.config.has_room && (!is_mute || Bug::SilentSpareIsRecruited.is_planted());
         let mut children = ShardSet::EMPTY;
-        let has_many = self.witnesses.len() > MOST_CALLS_IN_TURN;
+        let witnesses = self.witnesses.len();
         let mut workload = self.witnesses.values().fold(Workload::default(), |sum, it| sum.with(&it.node));
         for (&shard, Witness { node, due }) in
             self.witnesses.iter_mut().filter(|(_, it)| it.due <= now.monotonic)
@@ -291,7 +288,7 @@ impl Members {
                 promised.is_some_and(|promised| promised == shard || Some(promised) == unborn),
             );
             let others = workload.without(node);
-            node.set_workload_of_others(has_many.then_some(others));
+            node.set_workload_of_others(others, witnesses);
             *due = node.advance(now, &mut has_time);
             workload = others.with(node);
             if !self.active.contains(&shard) {

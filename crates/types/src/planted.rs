@@ -399,8 +399,8 @@ pub enum Bug {
     ApplyWholeEntries,
     /// The core thread applies small entries in whole batches, however slow their commands are.
     SlowLedgerKeepsCoreThread,
-    /// A witness that has fallen silent still gets a frame in every slot, however large the cluster is.
-    FloodSilentWitness,
+    /// A spare asks for no pace, however many witnesses it has.
+    UnpacedWitnesses,
     /// An epoch is sealed for a slow member although its only stand-in is being kept out as slow.
     SealForSidelinedStandIn,
     /// A member whose slot clock is far behind its steady time tells that clock's time as the steady one.

@@ -45,6 +45,8 @@ struct Peer {
     clock: PeerClock,
     /// When its last heartbeat came, and for how long its wall clock had then been steady.
     steadiness: (Moment, Duration),
+    /// The pace that it last asked for.
+    pace: u8,
     path: PathHealth,
     /// What it makes of the path from this node.
     its_verdict: Verdict,
@@ -64,6 +66,8 @@ pub struct Peers {
     peers: BTreeMap<ReplicaId, Peer>,
     /// Whether this node is a resting witness, to which the others speak only when spoken to.
     pub is_resting: bool,
+    /// The [pace](crate::witness_pace) that this node asks for, or zero.
+    pub own_pace: u8,
     /// The nodes that have not been given up for their silence.
     alive: ReplicaSet,
     /// It follows the silences of those that are awake.
@@ -81,6 +85,12 @@ impl Peers {
     /// Those that are alive and not resting.
     pub fn awake(&self) -> ReplicaSet {
         self.alive.filter(|node| !self.peers[&node].heard.report.is_resting)
+    }
+
+    /// The pace of the path to `node`, which is the slower of those that its ends ask for. A silence does not end it, as the spare may
+    /// only be behind with its datagrams.
+    pub fn pace_with(&self, node: ReplicaId) -> u8 {
+        self.peers.get(&node).map_or(0, |peer| peer.pace).max(self.own_pace).max(1)
     }
 
     /// The nodes that have sent something within `span`.
@@ -203,6 +213,7 @@ impl Peers {
             newest_heartbeat: 0,
             clock: PeerClock::UNKNOWN,
             steadiness: (cx.awake, Duration::ZERO),
+            pace: 0,
             path: PathHealth::default(),
             its_verdict: Verdict::default(),
             has_tried_path: true,
@@ -210,7 +221,8 @@ impl Peers {
         let is_heard = self.alive.contains(from)
             || (header.heartbeat.is_some() && header.number > peer.newest_heartbeat);
         if is_heard && !peer.heard.report.is_resting && !self.is_resting {
-            let silence = cx.since(peer.heard_at);
+            let silence =
+                cx.since(peer.heard_at).saturating_sub(cx.timing.wait_at(peer.pace.max(self.own_pace)));
             self.patience.observe(cx.awake, silence);
             if silence > peer.last_silence.0 || cx.since(peer.last_silence.1) > cx.timing.slot {
                 peer.last_silence = (silence, cx.awake);
@@ -232,6 +244,7 @@ impl Peers {
         if let Some(heartbeat) = heartbeat {
             peer.newest_heartbeat = header.number;
             peer.its_verdict = heartbeat.verdict;
+            peer.pace = heartbeat.pace;
             peer.steadiness = (cx.awake, Duration::from_secs(heartbeat.steady_seconds.into()));
             if heartbeat.report.is_resting {
                 peer.has_tried_path = heartbeat.verdict != Verdict::UNTRIED;

@@ -5,13 +5,14 @@
 //! and would be too busy to help any. So there the standbys answer in turn, and a spare answers only a few calls at a time.
 
 use types::planted::Bug;
-use types::{Configuration, Moment, ReplicaSet};
+use types::{Configuration, Moment, ReplicaSet, Version};
 
 use super::Node;
 use crate::transport::datagram::{Report, Standing};
+use crate::witness_pace::pace_for;
 
 /// A spare answers this many calls at once if it is first in turn for them. One with no more shards than this answers every call.
-pub const MOST_CALLS_IN_TURN: usize = 8;
+const MOST_CALLS_IN_TURN: usize = 8;
 /// It answers one that another should have answered only while it has fewer than this.
 const MOST_CALLS_OUT_OF_TURN: usize = 3;
 
@@ -44,6 +45,8 @@ impl Workload {
 pub(super) struct Calls {
     /// That of its process, unless that has so few witnesses that it answers all.
     others: Option<Workload>,
+    /// The pace at which that process keeps up, while this witness is awake.
+    pace: u8,
     /// Since when it has been called.
     called_at: Option<Moment>,
     answered_at: Option<Moment>,
@@ -52,9 +55,18 @@ pub(super) struct Calls {
 }
 
 impl Node {
-    /// Tells a witness how busy its process is, if that has too many witnesses to answer all calls.
-    pub fn set_workload_of_others(&mut self, others: Option<Workload>) {
-        self.calls.others = others;
+    /// Tells a witness how busy its process is, and how many `witnesses` that has.
+    pub fn set_workload_of_others(&mut self, others: Workload, witnesses: usize) {
+        self.calls.others = (witnesses > MOST_CALLS_IN_TURN).then_some(others);
+        self.calls.pace = pace_for(others.awake + 1, &self.cx.config.settings, &self.cx.config.tuning);
+    }
+
+    /// Has a witness that is awake ask for its spare's pace. Before version 17 its peers could not be told.
+    pub(super) fn ask_for_pace(&mut self) {
+        let is_paced = !self.peers.is_resting
+            && self.report.version >= Version::RELEASE_0_5
+            && !Bug::UnpacedWitnesses.is_planted();
+        self.peers.own_pace = if is_paced { self.calls.pace } else { 0 };
     }
 
     fn workload(&self) -> Workload {
@@ -118,18 +130,14 @@ impl Node {
     }
 
     /// Once a slot: those of its contacts that get a frame. A standby that has yet to answer is called once in a round.
-    ///
-    /// So is a witness that has fallen silent. It may only be behind with its datagrams, and would
-    /// never catch up if they kept coming as fast.
     pub(super) fn contacts_due(&mut self) -> ReplicaSet {
         let contacts = self.contacts();
-        let heard = self.peers.heard_within(&self.cx, self.cx.timing.suspect);
-        let is_prompt = |it| heard.contains(it) || Bug::FloodSilentWitness.is_planted();
-        let resting = contacts.witnesses() - (self.peers.awake() | self.member_set()).filter(is_prompt);
+        let resting = contacts.witnesses() - (self.peers.awake() | self.member_set());
         let is_due = self.calls.slots_calling.is_multiple_of(self.cx.timing.slots_in_a_round);
         let is_calling = !resting.is_empty() && !self.peers.is_resting;
         self.calls.slots_calling = if is_calling { self.calls.slots_calling.wrapping_add(1) } else { 0 };
-        if is_due { contacts } else { contacts - resting }
+        let contacts = if is_due { contacts } else { contacts - resting };
+        contacts.filter(|it| self.paths.is_heartbeat_due(&self.cx, it, self.peers.pace_with(it)))
     }
 
     pub(super) fn member_set(&self) -> ReplicaSet {

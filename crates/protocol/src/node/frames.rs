@@ -228,7 +228,7 @@ impl Node {
 
     /// The heartbeat that ends the frame which `to` was due.
     fn end_frame(&mut self, now: Now, to: ReplicaId) -> Heartbeat {
-        self.paths.due = self.paths.due.without(to);
+        self.paths.end_frame(&self.cx, to);
         let clocks = self.timekeeper.clocks_for(self.hearing(now), to);
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
         let is_untried =
@@ -243,6 +243,7 @@ impl Node {
             is_padded: false,
             verdict,
             steady_seconds,
+            pace: self.peers.own_pace,
         }
     }
 

@@ -53,7 +53,7 @@ use crate::transport::paths::Paths;
 use crate::transport::routers::Routers;
 use crate::transport::session::ShardView;
 use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Reply, Timing};
-pub use calls::{MOST_CALLS_IN_TURN, Workload};
+pub use calls::Workload;
 pub use feed::FeedService;
 use holdups::Holdups;
 use standby::Leaving;
@@ -339,6 +339,7 @@ impl Node {
         if self.cx.is_witness() {
             self.follow_restart_after_alarm();
             self.manage_rest(now);
+            self.ask_for_pace();
         }
         let is_tick = self.is_tick_due(now);
         if is_tick {
@@ -524,8 +525,13 @@ impl Node {
             }
             let first_open = configuration.schedule().slot_at(time);
             let (logged, clocks) = (replica.log.end().slot, self.timekeeper.stamp(now));
+            let beat = open.last_beat(&self.cx);
             if open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, logged, clocks) {
                 self.timekeeper.note_frame();
+            }
+            // A witness cannot log another sequencer's commands until it hears that this one has closed their slot.
+            if open.last_beat(&self.cx) != beat {
+                self.paths.due = self.paths.due | (configuration.member_set().witnesses() & self.cx.known());
             }
         }
         self.source.tick(&mut self.cx, replica, configuration, &self.peers);

@@ -13,7 +13,8 @@ use crate::recovery::join::Sources;
 impl Node {
     /// Once a slot.
     pub(super) fn measure_paths(&mut self) {
-        self.cx.set_round_trip(self.round_trip());
+        let paces = self.member_set().iter().map(|it| self.peers.pace_with(it));
+        self.cx.set_timing(self.round_trip(), paces.max().unwrap_or(1));
         self.measure_commit();
         let is_disk_late = self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_late(&self.cx));
         self.peers.judge_paths(&self.cx, is_disk_late);
@@ -25,6 +26,7 @@ impl Node {
         const LEAST_CHANGE_MILLIS: u8 = 4;
         let to_members = self.member_set().iter().filter_map(|it| Some(self.peers.round_trip(it)?.0));
         let commit = to_members.max().unwrap_or_default().min(Timing::LONGEST_ROUND_TRIP);
+        let commit = commit + self.cx.timing.wait_at(self.cx.timing.pace);
         let millis = u8::try_from(commit.as_millis()).unwrap_or(u8::MAX);
         if millis.abs_diff(self.commit_millis) >= LEAST_CHANGE_MILLIS {
             self.commit_millis = millis;

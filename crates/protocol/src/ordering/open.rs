@@ -178,15 +178,17 @@ impl OpenEpoch {
         cx.counters.slots_late += counted - 1;
         let first = open.0 - count.min(MAX_SLOTS_FILLED);
         let (last, mut has_framed) = (Slot(open.0 - 1), false);
+        let pace = u64::from(cx.timing.pace);
         for slot in (first..open.0).map(Slot) {
             let is_idle = cx.awake >= self.next_empty_entry;
             let expects_commands = !is_idle || !sequencer.is_idle();
             let is_due = (logged < self.wanted && is_idle) || self.agreement.is_record_due(expects_commands);
-            let is_wanted = slot == last && is_due;
+            let is_wanted = slot.0 == last.0 - last.0 % pace && is_due;
             // Commands that a link cannot take yet wait where routers are served in turn, and delay no confirmation.
             let has_space = !self.links().any(|link| link.is_backed_up());
             let throttle = sequencer.heed(cx, slot, self.member_set, throttle);
-            let commands = has_space.then(|| sequencer.frame(slot, self.member_set, throttle)).flatten();
+            let may_frame = has_space && (slot.0.is_multiple_of(pace) || sequencer.has_whole_frame(throttle));
+            let commands = may_frame.then(|| sequencer.frame(slot, self.member_set, throttle)).flatten();
             let Some(commands) = commands.or(is_wanted.then(Vec::new)) else { continue };
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
             if let Some(digests) = self.agreement.take_record() {
@@ -211,6 +213,11 @@ impl OpenEpoch {
     /// The last slot that it has closed, if it has closed any.
     pub fn closed(&self) -> Option<Slot> {
         self.has_closed_any.then_some(self.closed)
+    }
+
+    /// The number of the last [beat](crate::witness_pace) that it has closed.
+    pub fn last_beat(&self, cx: &Context) -> u64 {
+        self.closed.0 / u64::from(cx.timing.pace)
     }
 
     pub fn last_confirmed(&self) -> Option<Slot> {

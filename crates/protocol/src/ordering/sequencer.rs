@@ -232,7 +232,7 @@ impl Sequencer {
         if !late.is_empty() {
             self.overload.note_late_member(cx);
         }
-        let cost: usize = self.queues.values().map(|queue| queue.cost).sum();
+        let cost = self.unanswered_cost();
         (self.overload.tick(cx, cost) && !Bug::GrownLoadLooksSlow.is_planted())
             || cost > self.framed_cost + self.frame_cost
     }
@@ -261,12 +261,25 @@ impl Sequencer {
         throttle.for_joiners
     }
 
+    /// Whether as much is waiting as a frame can take under this `throttle`.
+    pub fn has_whole_frame(&self, throttle: u8) -> bool {
+        self.unanswered_cost() >= self.framed_cost + self.share(throttle).max(self.batch_cost)
+    }
+
+    fn unanswered_cost(&self) -> usize {
+        self.queues.values().map(|queue| queue.cost).sum()
+    }
+
+    fn share(&self, throttle: u8) -> usize {
+        (self.frame_cost >> throttle.min(31)).max(1)
+    }
+
     /// Fixes this sequencer's commands for `slot`, for good (Rule 2), and returns them unless there are none.
     ///
     /// Each step of `throttle` halves the frames. The log spends a whole block on even the smallest entry, so below the
     /// size of a batch they come less often instead.
     pub fn frame(&mut self, slot: Slot, members: ReplicaSet, throttle: u8) -> Option<Vec<u8>> {
-        let share = (self.frame_cost >> throttle.min(31)).max(1);
+        let share = self.share(throttle);
         let window = self.resend_window.map_or(usize::MAX, |window| window.saturating_sub(self.framed_cost));
         if slot < self.next_frame || window == 0 {
             return None;

@@ -81,6 +81,9 @@ pub struct Heartbeat {
     /// For how long its wall clock has been [steady](types::Steadiness). It follows the header, since version 17.
     #[serde(skip)]
     pub steady_seconds: u32,
+    /// The pace that a witness asks for, in slots, or zero. It follows those seconds.
+    #[serde(skip)]
+    pub pace: u8,
 }
 
 /// Some of an epoch's members, by their ranks, as a heartbeat has no room for another [`ReplicaSet`]. Only the first 16 can be in it.
@@ -310,7 +313,10 @@ impl Header {
         postcard::to_io(self, &mut *out).expect("a header always serializes");
         match self {
             _ if self.version() < Version::RELEASE_0_5 => {}
-            Self::Frame(it) => out.extend(it.heartbeat.iter().flat_map(|it| it.steady_seconds.to_le_bytes())),
+            Self::Frame(FrameHeader { heartbeat: Some(it), .. }) => {
+                out.extend(it.steady_seconds.to_le_bytes());
+                out.push(it.pace);
+            }
             Self::ToRouter(SessionHeader { heartbeat: Some(it), .. }) => {
                 out.extend(it.ledger_time.iter().flat_map(|it| it.0.to_le_bytes()));
                 out.extend(it.view.map(|it| it.commit_millis));
@@ -345,7 +351,9 @@ impl Header {
         let mut rest = Reader::new(rest);
         match &mut header {
             _ if Version(version.into()) < Version::RELEASE_0_5 => {}
-            Self::Frame(FrameHeader { heartbeat: Some(it), .. }) => it.steady_seconds = rest.u32()?,
+            Self::Frame(FrameHeader { heartbeat: Some(it), .. }) => {
+                (it.steady_seconds, it.pace) = (rest.u32()?, rest.u8()?)
+            }
             Self::ToRouter(SessionHeader { heartbeat: Some(it), .. }) => {
                 it.ledger_time = Some(UnixTime(rest.u64()?));
                 if let Some(view) = &mut it.view {
@@ -433,6 +441,7 @@ mod tests {
                 is_padded: true,
                 verdict: Verdict::Good,
                 steady_seconds: u32::MAX,
+                pace: u8::MAX,
             }),
         }
     }
@@ -512,11 +521,12 @@ mod tests {
         };
         let to_router = Header::ToRouter(largest_of_a_session());
         assert_eq!(again(&to_router), (17, to_router));
-        let old = |steady_seconds| {
+        let old = |added: u8| {
             let it = largest().heartbeat.unwrap();
             let heartbeat = Heartbeat {
                 report: Report { version: Version::PREVIOUS, ..it.report },
-                steady_seconds,
+                steady_seconds: added.into(),
+                pace: added,
                 ..it
             };
             Header::Frame(FrameHeader { heartbeat: Some(heartbeat), ..largest() })

@@ -11,7 +11,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Epoch, ReplicaId, ReplicaSet, Slot};
+use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::MIN_DATAGRAM_BYTES;
 use super::trial::{MOST_LOSSES, Trial};
@@ -21,6 +21,7 @@ use crate::{CallId, TransferRequest};
 #[derive(Clone, Copy, Default)]
 struct Path {
     sent: u64,
+    frame_ended_at: Moment,
     /// The number of the first padded datagram, until the receiver has seen one.
     doubted_from: Option<u64>,
     /// Whether the trial of datagrams has ever failed, in any life of the other end.
@@ -54,6 +55,18 @@ impl Paths {
         let path = self.paths.entry(node).or_default();
         path.sent += 1;
         path.sent
+    }
+
+    /// Notes that `node` has had the frame which it was due.
+    pub fn end_frame(&mut self, cx: &Context, node: ReplicaId) {
+        self.due = self.due.without(node);
+        self.paths.entry(node).or_default().frame_ended_at = cx.awake;
+    }
+
+    /// Whether a path at this `pace` is due a frame in this slot.
+    pub fn is_heartbeat_due(&self, cx: &Context, node: ReplicaId, pace: u8) -> bool {
+        let is_recent = |path: &Path| cx.since(path.frame_ended_at) < cx.timing.slot * pace.into();
+        pace == 1 || !self.paths.get(&node).is_some_and(is_recent)
     }
 
     pub fn doubt_all(&mut self) {
