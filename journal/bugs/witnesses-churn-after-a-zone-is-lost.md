@@ -51,6 +51,8 @@ These are the epochs beyond each shard's first failover, in 10 or 12 s of seed 0
 
 **Cost.** In a large cluster, entries for a witness that is already 8 slots late may wait up to 8 more.
 
+Since version 17 [a spare paces its witnesses](../decisions/witness-pace.md), which replaces the first fix.
+
 The 269,859 requests that never settled have [a likely cause of their own](many-routers-queue-past-every-deadline.md).
 
 ## What we did not explain

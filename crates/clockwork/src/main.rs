@@ -14,6 +14,7 @@ mod placement;
 mod progress;
 mod releases;
 mod sizing;
+mod spare_load;
 mod stop;
 mod time_gaps;
 

@@ -331,6 +331,7 @@ impl Args {
             let slot = draft.check(path)?.settings.slot();
             draft = draft.with(&network::tuning_for(cluster.grid, slot)).with(&self.overrides);
         }
+        warnings.extend(crate::spare_load::warnings_of_layout(&draft.check(path)?));
         let Some(demand) = &self.demand else {
             // A test cluster may slow its copies down on purpose, and its disk is small.
             let cluster = draft.check(path)?;

@@ -34,6 +34,31 @@ fn init_refuses_a_layout_that_the_loss_of_one_site_would_stop() {
 }
 
 #[test]
+fn init_says_when_the_loss_of_a_site_would_overload_the_spares() {
+    let init = |shards: u8, spares: u8| {
+        let hosts =
+            |site, count| Vec::from_iter((1..=count).map(|it| format!("127.0.{site}.{it}"))).join(",");
+        let (east, west, north) = (hosts(1, shards), hosts(2, shards), hosts(3, spares));
+        let sites = format!("--site east={east} --site west={west} --site north={north}");
+        let line = format!(
+            "init --no-archive --no-configuration --hosts {east},{west} --spares {north} {sites} --set slot_micros=1000"
+        );
+        let run = clockwork(tempfile::tempdir().unwrap().path(), &line).exits(0);
+        let warnings =
+            run.stdout.lines().chain(run.stderr.lines()).filter(|it| it.contains("it keeps up with"));
+        warnings.collect::<Vec<_>>().join("\n")
+    };
+    assert_eq!((init(16, 1), init(32, 2)), (String::new(), String::new()));
+    let warnings = init(17, 1);
+    for site in ["east", "west"] {
+        let warning =
+            format!("losing {site} would make one spare the witness of 17 shards, and it keeps up with 16");
+        assert!(warnings.contains(&warning), "{warnings}");
+    }
+    assert!(!warnings.contains("north"), "{warnings}");
+}
+
+#[test]
 fn a_later_change_is_refused_in_the_same_way() {
     let folder = tempfile::tempdir().unwrap();
     let run = |line: &str| clockwork(folder.path(), line);

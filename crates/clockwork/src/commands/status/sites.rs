@@ -1,11 +1,15 @@
 //! What `status` says of sites: those that the cluster cannot do without just now, and the paths between them that are poor.
 
+use std::collections::BTreeMap;
+
 use config::SiteRisk;
+use protocol::State;
 use serde_json::{Value, json};
 use server::admin::Lineup;
 
 use super::{Overview, takes_requests};
 use crate::cluster_file::names;
+use crate::spare_load::{Cover, overload_after_losing};
 
 impl Overview<'_> {
     /// The worst for each site that has any.
@@ -21,6 +25,16 @@ impl Overview<'_> {
         self.cluster.sites().into_iter().filter_map(worst).collect()
     }
 
+    /// A warning if the spares that answer just now could not keep up after the loss of `site`.
+    fn overload_of_spares(&self, site: &str) -> Option<String> {
+        let statuses = self.nodes.iter().filter_map(|(node, _)| self.status_of(*node));
+        let covers = statuses.filter(|it| it.state == State::Serving).map(|it| {
+            (it.shard, Cover { replicas: it.members - it.witnesses, spares: it.standbys | it.witnesses })
+        });
+        let covers = Vec::from_iter(BTreeMap::from_iter(covers).into_values());
+        overload_after_losing(self.cluster, site, &covers)
+    }
+
     pub(super) fn sites_to_json(&self) -> Vec<Value> {
         let risks = self.site_risks();
         let describe = |site| {
@@ -32,6 +46,7 @@ impl Overview<'_> {
                 "processes": processes.chain(voters).collect::<Vec<_>>(),
                 "loss_stops_payments": risk.is_some(),
                 "loss_loses_answers": risk.is_some_and(|it| it.harm.loses_answers()),
+                "loss_overloads_spares": self.overload_of_spares(site).is_some(),
             })
         };
         self.cluster.sites().into_iter().map(describe).collect()
@@ -48,6 +63,7 @@ impl Overview<'_> {
                 self.cluster.grid.name(node)
             ))
         });
-        self.site_risks().iter().map(SiteRisk::to_string).chain(poor).collect()
+        let overloads = self.cluster.sites().into_iter().filter_map(|site| self.overload_of_spares(site));
+        self.site_risks().iter().map(SiteRisk::to_string).chain(overloads).chain(poor).collect()
     }
 }
