@@ -95,7 +95,7 @@ All 2,000 held, in 13 minutes on a busy machine, before the change to restores a
 
 - The first rule for dating, above.
 - An operator who accepted clocks that were 72 days behind left a credit of 36 days, with which a leap ahead was believed at once. The wait now begins again when a gap turns.
-- One mutant survived at first: no test saw a block hide the IDs in a hole. Every block is now compared with the newest ID applied.
+- One mutant survived at first: no test saw a block hide the IDs in a hole. Every block is now compared with the newest ID applied, and one more test has all such pages go. Only that mutant was run again with it.
 
 Three scripts in `testing/regressions/time` stage an outage and a false leap across midnight with the guide's query, and late requests through a hole, a restart and an expiry, on real processes.
 

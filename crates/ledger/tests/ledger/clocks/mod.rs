@@ -125,6 +125,17 @@ fn gateways_that_leap_at_the_peak_leave_a_hole_only_where_their_ids_were() {
 }
 
 #[test]
+fn blocks_still_name_the_newest_id_once_all_its_pages_are_gone() {
+    let mut world = World::new(0);
+    [wrong_everywhere(10, LEAP), wrong_everywhere(10, DAY), calm(1)]
+        .into_iter()
+        .for_each(|it| world.go_through(it));
+    let flood = (1..10_000).map(|it| Ask::new(Kind::CREDIT, ACCOUNT, RequestId::new(START_MILLIS, it), 1));
+    world.log(&Vec::from_iter(flood));
+    assert!(world.shard.ledger.holes().last().unwrap().end > START_MILLIS + (LEAP as u64 + 10) * 1_000);
+}
+
+#[test]
 fn many_leaps_leave_few_holes() {
     let mut world = World::new(0);
     world.go_through(calm(200));
