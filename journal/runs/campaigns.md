@@ -154,3 +154,20 @@ Seed 10088224 was not traced, as the setting that it needs is gone.
 | 500 of `lost-feed` | 1: [a panic](../bugs/joiner-appends-an-entry-twice.md) |
 
 The suite of models was stopped after 104 checks, none of which had failed. The fuzzer and the model of purchases were not run.
+
+## With a stream for each part of the world
+
+These ran on 2027-01-10, on a machine at a load of 100 to 500, around [that change](../decisions/simulator-without-luck.md). The aim was 20,000 fresh seeds after it, and about 1,900 ran.
+
+| Code | Runs | Failed |
+| --- | --- | --- |
+| 848149f2, before it | Seeds 0 to 999 without spares, and 0 to 399 with them | None |
+| e50cc1fc, after it | The same | 875: [the stall after a correction of the clocks](../bugs/voters-deny-their-own-correction.md). It passes under the new rule for time. |
+| e50cc1fc | 1,200 fresh seeds, from 9200000000 | None |
+| a09b5206, with one loop and a backup | 300 from 9300000000 | None |
+| 5e41e7c6, with the new rule for time | Most of the two fixed ranges | 127, 376, 383 and 785 |
+| 5e41e7c6 | 250 from 9400000000, and 125 of `leaps`, `bad-clock` and `long-outage` from 6420000 | 6420014 of `leaps`, whose ledger time was still 16 s off at the end |
+
+In seeds 127 and 383 a late request was decided again. The simulator's archive took its end from the last change of any shard, and shards now have ledger times of their own. The real archive goes by the account's shard, and now the simulator's does too. That is by reading: the mend shifts both runs, so their passing proves little.
+
+In seed 376 an old router came back after finalizing, and the simulator had no model of the greeting at which a real one stops. In seed 785 one shard's slots ran 6 s ahead within half a second, after its faults had ended.
