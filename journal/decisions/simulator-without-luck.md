@@ -23,7 +23,7 @@ The campaigns also ran on until every probe was reached, so the set of seeds dep
 
 We did not measure how many seeds now keep their verdict through a change. The cluster still meets each fault in another state, so a failing seed remains no regression test.
 
-For the probes, we first let a program pick the fewest scripts that reach them all with four seeds. It chose scripts that reach a probe by accident, such as a lost swap in one about backlogs, which is the same luck again. So each probe went to a script whose subject it is, and new scripts took those that had none. The campaigns must still reach all but five.
+For the probes, we first let a program pick the fewest scripts that reach them all with four seeds. It chose scripts that reach a probe by accident, such as a lost swap in one about backlogs, which is the same luck again. So each probe went to a script whose subject it is, and new scripts took those that had none. The campaigns must still reach all but six.
 
 The ceiling on runs that end early is twice the usual rate, plus four. Without spares 5 and 4 of 1,000 ended early before and after the change, and with them 0 and 1 of 400.
 

@@ -165,7 +165,7 @@ These ran on 2027-01-10, on a machine at a load of 100 to 500, around [that chan
 | e50cc1fc, after it | The same | 875: [the stall after a correction of the clocks](../bugs/voters-deny-their-own-correction.md). It passes under the new rule for time. |
 | e50cc1fc | 1,200 fresh seeds, from 9200000000 | None |
 | a09b5206, with one loop and a backup | 300 from 9300000000 | None |
-| 5e41e7c6, with the new rule for time | Most of the two fixed ranges | 127, 376, 383 and 785 |
+| 5e41e7c6, with the new rule for time | Seeds 0 to 999 without spares, and an unknown part of the 400 with them | 127, 376, 383 and 785 |
 | 5e41e7c6 | 250 from 9400000000, and 125 of `leaps`, `bad-clock` and `long-outage` from 6420000 | 6420014 of `leaps`, whose ledger time was still 16 s off at the end |
 
 In seeds 127 and 383 a late request was decided again. The simulator's archive took its end from the last change of any shard, and shards now have ledger times of their own. The real archive goes by the account's shard, and now the simulator's does too. That is by reading: the mend shifts both runs, so their passing proves little.
