@@ -19,7 +19,7 @@ use crate::survey::survey;
 pub enum Command {
     /// Let shards go on without replicas that will not come back. Shows first what may be lost
     AcceptLoss(accept_loss::Args),
-    /// Let ledger time follow a leap of all wall clocks now, and not only after 5 minutes. Shows first how far
+    /// Let ledger time catch up with the wall clocks now, and not only after half the gap. Shows first how far
     AcceptTime(accept_time::Args),
     /// Stop counting on a disk that is gone for good, before another copy exists. Shows first what is risked
     GiveUp(give_up::Args),
