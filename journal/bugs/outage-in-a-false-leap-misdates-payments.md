@@ -1,6 +1,6 @@
 # An outage that ends a false leap moves the leap's payments to a later day
 
-Severity: wrong answer. Status: open. Date: 2027-01-10.
+Severity: wrong answer. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test of [the calendar](../decisions/calendar.md), on real processes. That decision had noted it as a limit, but the manual promised otherwise.
 
@@ -10,6 +10,10 @@ The settlement query gave 0 for that day and 200 for the next, with no error. Ba
 **Cause.** The leap and the outage make one gap, as ledger time never meets the wall clocks between them. The archive keeps one jump for each gap, and `settled_at` adds it to every record whose `wall` is far enough ahead.
 So records from before the outage are dated as if they came after it.
 
-**Fix.** None was tried. The clocks alone cannot tell this from an outage that is followed by a leap, whose records the rule dates rightly. The archive would have to know where in the gap the shard stood still, and keep a jump for each part.
+**Fix.** True time can run away from ledger time only while a shard stands still, which shows as a change of epoch. So the archive now notes each such change within a gap at which the wall clocks moved, and gives the records before it only their share of the jump.
+If the clocks came back there, that is the lead with which the gap opened, or nothing if the jump does not bear that lead out. If they went on, it is the jump less that outage.
+The parts are told apart by slots, which all shards share, as their ledger times may differ by seconds.
 
-**Test.** `time/outage_in_a_false_leap_misdates_its_payments.py` is expected to fail.
+A leap that is smaller than the outage which ends it is still taken for true, and dates its records by `wall`. The clocks then never come back, and nothing tells it from two outages.
+
+**Test.** `time/outage_in_a_false_leap_misdates_its_payments.py`, and seven orders of a leap and an outage in `crates/ledger/tests/ledger/clocks`.

@@ -71,6 +71,7 @@ That holds, since both are about IDs from before any calendar, so finalizing nee
 | **By the earliest of `wall`, `time` plus the jump that closed the gap, and the gap's end** | Right in both. A record from a false leap within a true gap gets its true time too. |
 
 `_coverage.json` lists the gaps, and its `complete_before_micros` stops at the start of one that is open. So a query that was written for 0.4 closes no day too soon either, though it dates by ledger time.
+At first it took the time of the shard with the earliest slot, which need not be the earliest time. A reading of the code, after a like fault in the simulator, found that a day could then close during another shard's gap.
 A wall time that is behind never dates a record, since that day may be closed already.
 
 ### A restore
@@ -103,6 +104,6 @@ Three scripts in `testing/regressions/time` stage an outage and a false leap acr
 
 - A late request for an ID in a hole waits until ledger time is a retry window past it, unless the archive has that very request. After a false leap that may be days.
 - If a page has IDs from over four distant clocks during a false leap, and memory is full, the time between the nearest two becomes a hole.
-- A false leap that ends in an outage dates its records late by that outage.
+- A false leap that ends in a longer outage dates its records by `wall`. A shorter outage [misdated them too](../bugs/outage-in-a-false-leap-misdates-payments.md), until each part of a gap got its own share of the jump.
 - While ledger time stands still, marks for old IDs cannot be forgotten, so a shard at its peak may be full until a retry window after it moves on.
 - The cost to a plain authorization was not measured. It is one test for holes, and one for the stream.

@@ -42,8 +42,8 @@ class WithArchive(WithVoters):
     def newest_record(self):
         """That of a credit to account 1, which is sent now."""
         request_id = self.new_id()
-        need("a credit was not decided", lambda: self.ask("r0s0", 2, request_id, 1, 1))
-        return self.feed(self.ask("r0s0", 2, request_id, 1, 1)[1][0])[0]
+        _, (slot, _), _ = need("a credit was not decided", lambda: self.ask("r0s0", 2, request_id, 1, 1))
+        return self.feed(slot)[0]
 
     def await_gap(self, seconds):
         def has_gap():

@@ -76,6 +76,12 @@ pub struct Manifest {
     pub stragglers: Vec<Entry>,
 }
 
+/// Each shard has a ledger time of its own, so the earliest need not be that of the earliest slot.
+fn progress_of(tracks: &[Track]) -> Progress {
+    let (slots, times) = (tracks.iter().map(|it| it.slot), tracks.iter().map(|it| it.time));
+    Progress { slot: slots.min().unwrap_or_default(), time: times.min().unwrap_or_default() }
+}
+
 fn is_default(clock_gaps: &ClockGaps) -> bool {
     *clock_gaps == ClockGaps::default()
 }
@@ -207,8 +213,7 @@ impl Manifest {
 
     /// How far it has the changes of every shard.
     pub fn progress(&self) -> Progress {
-        let (slots, times) = (self.tracks.iter().map(|it| it.slot), self.tracks.iter().map(|it| it.time));
-        Progress { slot: slots.min().unwrap_or_default(), time: times.min().unwrap_or_default() }
+        progress_of(&self.tracks)
     }
 
     /// The time of which it has every change of these `tracks`.
@@ -216,12 +221,11 @@ impl Manifest {
         let since = tracks.iter().map(|it| it.gapless_since.filter(|_| it.time > UnixTime(0)));
         let since = since.reduce(|one, other| Some(one?.max(other?))).flatten();
         let since = since.ok_or(ArchiveError::Starting)?.max(self.horizon);
-        let through = tracks.iter().map(|it| Progress { slot: it.slot, time: it.time }).min();
         let since = Some(since).filter(|&it| it > UnixTime(0));
         Ok(Coverage {
             since,
             newest_missed_id_millis: since.map(|it| self.clock_gaps.newest_id_before(it)),
-            through: through.unwrap_or_default(),
+            through: progress_of(tracks),
             through_wall: tracks.iter().map(Track::wall).min().unwrap_or_default(),
         })
     }

@@ -35,12 +35,13 @@ struct PublishedCoverage {
     newest_missed_id_millis: u64,
 }
 
-/// See [`ClockGap`](types::feed::ClockGap).
+/// See [`ClockGaps::datings`](types::feed::ClockGaps::datings).
 #[derive(Serialize)]
 struct PublishedGap {
     first_micros: u64,
     last_micros: u64,
     jump_micros: u64,
+    before_slot: u64,
 }
 
 /// How many changes are left in the runs and pages that a loss or an expiry may have taken some from.
@@ -68,7 +69,8 @@ impl PublishedCoverage {
         Self {
             gapless_since_micros: micros(gaps.gap_at(since).map_or(since, |gap| gap.last)),
             complete_before_micros: micros(gaps.gap_at(end).map_or(end, |gap| gap.first)),
-            clock_gaps: Vec::from_iter(gaps.gaps().iter().map(|gap| PublishedGap {
+            clock_gaps: Vec::from_iter(gaps.datings().map(|(gap, slot)| PublishedGap {
+                before_slot: slot.0,
                 first_micros: micros(gap.first),
                 last_micros: micros(gap.last),
                 jump_micros: gap.jump.as_micros() as u64,

@@ -10,16 +10,17 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::BlockHeader;
-use crate::{Clocks, RequestId, SECONDS_IN_A_DAY, UnixTime};
+use crate::{Clocks, RequestId, SECONDS_IN_A_DAY, Slot, UnixTime};
 
 /// Beyond so many gaps, the shortest of the older ones are forgotten, if they change no record's day.
 const MOST_GAPS: usize = 1_024;
 
+/// A gap keeps no more outages than this.
+const MOST_OUTAGES: usize = 16;
+/// Clocks that come back by no more than this were corrected, and had not leapt.
+const CORRECTION: Duration = Duration::from_secs(60);
+
 /// The ledger times in which some shard's differed from the wall clocks.
-///
-/// A record within it whose `wall` is later than its `time` is settled by the earliest of `wall`, `time + jump` and `last`. That is its
-/// `wall` after a true outage, and its `time` after a false leap. Any other record is settled by its `time`. So none is dated
-/// before its ledger time, and a day that is closed gains none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockGap {
     /// When it opened.
@@ -28,6 +29,46 @@ pub struct ClockGap {
     pub last: UnixTime,
     /// How far ledger time jumped to close it.
     pub jump: Duration,
+}
+
+impl ClockGap {
+    /// Whether it includes this ledger time.
+    pub fn has(&self, time: UnixTime) -> bool {
+        (self.first..=self.last).contains(&time)
+    }
+}
+
+/// A change of epoch within a gap, across which the wall clocks moved against ledger time. The true time can run away from ledger time
+/// only while a shard stands still, so some of the gap's jump may be owed only to the records after this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct Outage {
+    /// The ledger time before it, and the first slot after it.
+    time: UnixTime,
+    slot: Slot,
+    /// How far the wall clocks were ahead as the gap opened, before the outage, and after it.
+    at_first: Duration,
+    before: Duration,
+    after: Duration,
+}
+
+impl Outage {
+    /// How much of the gap's `jump` the records before it are owed.
+    fn share_of(&self, jump: Duration) -> Duration {
+        let is_borne_out = |lead: Duration| lead <= jump + CORRECTION;
+        match self.after.checked_sub(self.before) {
+            // It lasted as long as the clocks say, unless they leapt during it.
+            Some(length) if is_borne_out(length) => jump.saturating_sub(length),
+            Some(_) => jump,
+            // They came back during it, so they had been wrong. If the gap opened with that error, ledger time was right.
+            None if is_borne_out(self.at_first) => self.at_first,
+            None => Duration::ZERO,
+        }
+    }
+
+    fn is_same_as(&self, other: &Self) -> bool {
+        let is_near = |one: Duration, other| one.abs_diff(other) <= 2 * Clocks::LONGEST_STEP;
+        is_near(self.before, other.before) && is_near(self.after, other.after)
+    }
 }
 
 /// They are in order, and no two overlap.
@@ -46,7 +87,7 @@ impl Stretches {
     }
 
     fn around(&self, time: UnixTime) -> Option<ClockGap> {
-        self.0.iter().copied().find(|it| (it.first..=it.last).contains(&time))
+        self.0.iter().copied().find(|it| it.has(time))
     }
 }
 
@@ -56,6 +97,8 @@ pub struct ClockGaps {
     gaps: Stretches,
     /// From a ledger time to the time in the newest ID that may have been decided by then.
     early_ids: Stretches,
+    #[serde(default)]
+    outages: Vec<Outage>,
 }
 
 /// A gap that was open in the last block of one shard.
@@ -67,6 +110,12 @@ pub struct OpenGap {
     pub time: UnixTime,
     /// What the wall clocks said then.
     pub wall: UnixTime,
+    /// The first slot of that block's epoch.
+    #[serde(default)]
+    branch: Slot,
+    /// How far they were ahead as it opened.
+    #[serde(default)]
+    at_first: Duration,
 }
 
 impl ClockGaps {
@@ -84,20 +133,46 @@ impl ClockGaps {
         let jump =
             open.filter(|it| wall == time && has_followed(it)).map_or(Duration::ZERO, |it| time - it.time);
         self.gaps.add(ClockGap { first, last: time, jump });
-        (wall != time).then_some(OpenGap { first, time, wall })
+        let (branch, at_first) = (head.branch_first.slot, open.map_or(wall - time, |it| it.at_first));
+        if let Some(open) = open.filter(|it| it.branch != branch) {
+            let (before, after) = (open.wall - open.time, wall - open.time);
+            if after > before + Clocks::LONGEST_STEP || after + CORRECTION < before {
+                self.add_outage(Outage {
+                    time: open.time.min(time),
+                    slot: head.point.slot,
+                    at_first,
+                    before,
+                    after,
+                });
+            }
+        }
+        (wall != time).then_some(OpenGap { first, time, wall, branch, at_first })
+    }
+
+    /// Every shard that was down tells of it.
+    fn add_outage(&mut self, new: Outage) {
+        let Some(gap) = self.gap_at(new.time) else { return };
+        let mut within = Vec::from_iter(self.outages.iter_mut().filter(|it| gap.has(it.time)));
+        let has_room = within.len() < MOST_OUTAGES;
+        match within.iter_mut().find(|it| it.is_same_as(&new)) {
+            Some(known) => known.slot = known.slot.min(new.slot),
+            None => self.outages.extend(has_room.then_some(new)),
+        }
     }
 
     /// Adds those of other blocks.
     pub fn join(&mut self, other: &Self) {
         other.early_ids.0.iter().for_each(|&it| self.early_ids.add(it));
         other.gaps.0.iter().for_each(|&it| self.gaps.add(it));
+        other.outages.iter().for_each(|&it| self.add_outage(it));
         let day = |time: UnixTime| time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
         let gaps = &mut self.gaps.0;
         while gaps.len() > MOST_GAPS
             && let within_a_day = (0..gaps.len() / 2).filter(|&at| day(gaps[at].first) == day(gaps[at].last))
             && let Some(shortest) = within_a_day.min_by_key(|&at| gaps[at].last - gaps[at].first)
         {
-            gaps.remove(shortest);
+            let gone = gaps.remove(shortest);
+            self.outages.retain(|it| !gone.has(it.time));
         }
     }
 
@@ -107,9 +182,18 @@ impl ClockGaps {
         early.max(since.millis() + RequestId::MOST_MILLIS_AHEAD)
     }
 
-    /// All of them, in order.
-    pub fn gaps(&self) -> &[ClockGap] {
-        &self.gaps.0
+    /// What dates the records: gaps, each with the slot before which it counts. A gap comes once more for each outage within it, with a
+    /// shorter jump.
+    ///
+    /// A record whose `wall` is later than its `time` is settled by the earliest of `wall`, `time + jump` and `last`, over all of these that
+    /// include it. That is its `wall` after a true outage, and its `time` after a false leap. Any other record is settled by its `time`.
+    /// So none is dated before its ledger time, and a day that is closed gains none.
+    pub fn datings(&self) -> impl Iterator<Item = (ClockGap, Slot)> {
+        let shortened = self.outages.iter().filter_map(|outage| {
+            self.gap_at(outage.time)
+                .map(|gap| (ClockGap { jump: outage.share_of(gap.jump), ..gap }, outage.slot))
+        });
+        self.gaps.0.iter().map(|&gap| (gap, Slot::NEVER)).chain(shortened)
     }
 
     /// The gap that includes this ledger time. What is dated within it is known only once all of it is.

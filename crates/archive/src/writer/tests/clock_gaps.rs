@@ -92,3 +92,19 @@ fn no_file_has_the_new_column_until_the_cluster_is_finalized() {
         |rig: Rig| rig.work().encode([&crate::table::blank()]).windows(4).any(|name| name == b"wall");
     assert_eq!([Rig::new(1_000, 60_000), finalized()].map(has_column), [false, true]);
 }
+
+#[test]
+fn no_day_closes_while_only_the_shard_with_the_later_slot_is_behind() {
+    let mut rig = finalized();
+    rig.add_ahead(Duration::ZERO, 0);
+    let (opened, behind) = (rig.add_ahead(HOUR, 0), rig.writer.head().tracks[1]);
+    rig.edit(|manifest| {
+        let closed = Track { time: behind.time + 2 * HOUR, clock_gap: None, ..behind };
+        manifest.tracks = vec![closed, Track { slot: behind.slot.next(), ..behind }];
+    });
+    assert_eq!(rig.archive().read(|view| view.coverage()).unwrap().through.time, behind.time);
+    assert!(
+        (opened.0..=behind.time.0)
+            .contains(&(rig.published_coverage()["complete_before_micros"].as_u64().unwrap() * 1_000))
+    );
+}

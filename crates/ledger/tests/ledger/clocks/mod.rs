@@ -73,6 +73,25 @@ fn records_are_settled_by_their_true_time_although_the_clocks_err_within_a_gap()
 }
 
 #[test]
+fn records_are_settled_by_their_true_time_whichever_way_a_leap_and_an_outage_meet() {
+    let (outage, leap) = (phase(HOURS, What::Dark), wrong(100, LEAP));
+    let (restart, failover) = (phase(0, What::Dark), Phase { error: LEAP, ..phase(0, What::Down) });
+    let stories: [&[Phase]; 7] = [
+        &[leap, outage],
+        &[leap, outage, leap],
+        &[leap, failover, leap, outage],
+        &[outage, leap],
+        &[outage, calm(100), leap, restart],
+        &[outage, calm(100), restart, leap],
+        &[outage, calm(100), outage],
+    ];
+    for story in stories {
+        let seen = play(&[&[calm(10)], story, &[calm(10), phase(10, What::Accept)]].concat(), 0);
+        assert!(seen.misdated <= 2, "{story:?}: {seen:?}");
+    }
+}
+
+#[test]
 fn an_outage_that_most_machines_ran_through_makes_nothing_late() {
     assert_eq!(play(&[calm(300), phase(LEAP, What::Down), calm(300)], 0), Seen::default());
 }

@@ -10,7 +10,7 @@ use clockwork_ledger::Calendar;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use types::feed::{Block, BlockHeader, Change, ClockGaps, OpenGap};
-use types::{Clocks, Kind, LateStep, Outcome, RequestId, Settings, ShardId, UnixTime};
+use types::{Clocks, Kind, LateStep, Outcome, RequestId, Settings, ShardId, Slot, UnixTime};
 
 use crate::resharding::reshard;
 use crate::support::{Ask, Reply, START_MILLIS, Shard};
@@ -117,17 +117,18 @@ impl Archive {
 struct Books {
     clock_gaps: ClockGaps,
     open: Option<OpenGap>,
-    /// Each entry's ledger time, wall time and true time.
-    entries: Vec<[UnixTime; 3]>,
+    /// Each entry's slot, ledger time, wall time and true time.
+    entries: Vec<(Slot, [UnixTime; 3])>,
     /// Times that were closed, each with how many entries were dated before it then.
     closed: Vec<(UnixTime, usize)>,
 }
 
 impl Books {
     fn dates(&self) -> impl Iterator<Item = (UnixTime, UnixTime)> {
-        self.entries.iter().map(|&[time, wall, truth]| {
-            let gap = self.clock_gaps.gap_at(time).filter(|_| wall > time);
-            (gap.map_or(time, |gap| wall.min(time + gap.jump).min(gap.last)), truth)
+        self.entries.iter().map(|&(slot, [time, wall, truth])| {
+            let gaps =
+                self.clock_gaps.datings().filter(|&(gap, end)| wall > time && gap.has(time) && slot < end);
+            (gaps.map(|(gap, _)| wall.min(time + gap.jump).min(gap.last)).min().unwrap_or(time), truth)
         })
     }
 
@@ -216,6 +217,7 @@ impl World {
         self.phase = phase;
         match phase.what {
             What::Down | What::Dark => {
+                [&mut self.shard, &mut self.twin].into_iter().for_each(|it| it.epoch = it.epoch.next());
                 (self.now, self.slot) = (self.now + phase.lasts, self.slot + phase.lasts);
                 self.running_since = self.now;
                 self.steady_since = if phase.what == What::Dark { self.now } else { self.steady_since };
@@ -390,7 +392,7 @@ impl World {
         self.archive.follow(block.head, &changes);
         let BlockHeader { time, wall, .. } = block.head;
         self.books.open = self.books.clock_gaps.note(&block.head, self.books.open);
-        self.books.entries.push([time, wall, at(self.now)]);
+        self.books.entries.push((block.head.point.slot, [time, wall, at(self.now)]));
         if !changes.is_empty() && self.books.entries.len() < 10_000 && self.random.random_ratio(1, 100) {
             self.books.close(time);
         }
