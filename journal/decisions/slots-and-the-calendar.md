@@ -55,6 +55,7 @@ Until finalizing, the slot is still the date, and `clock/dated` keeps all of the
 
 - We let any fresh reading of a voter end the doubt after a suspension. With three replicas the old readings were still half, and an entry got a wall time from 70 s before. The scenario `rule-5-suspension-misdates-nothing` found it.
 - Members that an accepted loss had given up logged an idle entry in the last second of their lease, and so forked their logs with no request at all. Five scenarios of Rules 20 and 21 found it. A member now logs no idle entry once half of its lease is gone.
+- [Two members chased each other's slot clocks](../bugs/slot-clocks-chase-each-other.md), by an old error in timing their path that the wall clocks had kept in check.
 - We first stated the bound on a lead by how long the clocks had been *ahead*. But time for which they were behind counts toward the same wait, so the bound goes by how long they have been wrong. The model `calendars.rs` checks that for every order of three steps, jumps and outages on three machines.
 - We expected ledger time to stay within 250 ms when one of four clocks is set back. It lags by 0.5 s, as the majority then needs a voter that the last call did not wait for.
 

@@ -110,13 +110,15 @@ impl PeerClock {
             self.slot_clock = None;
             return false;
         };
-        self.delay.note((lag.saturating_add(their_lag) / 2).min(i64::MAX / 4));
+        let half_round_trip = (lag.saturating_add(their_lag) / 2).min(i64::MAX / 4);
+        self.delay.note(half_round_trip);
         let (round_trip, nanos) =
             (2 * self.delay.least + self.delay.queue, |it: i64| Duration::from_nanos(it as u64));
         self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: nanos(round_trip) });
         // The first round trips may all have spanned a pause. Until a whole window has passed, the way may be nothing.
-        let way =
-            if self.windows_measured >= WINDOWS_TO_TRUST { self.delay.least } else { 0 } - DELAY_MARGIN_NANOS;
+        // So it may while they cannot be timed. Two nodes that both allowed for too long a way would chase each other's clocks.
+        let is_timed = self.windows_measured >= WINDOWS_TO_TRUST && half_round_trip >= 0;
+        let way = if is_timed { self.delay.least } else { 0 } - DELAY_MARGIN_NANOS;
         let uncertainty = nanos(round_trip - 2 * way);
         self.slot_clock =
             theirs.steered.map(|time| Reading { time: shifted(time, way), heard_at, uncertainty });
@@ -191,6 +193,17 @@ impl PeerClock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_round_trip_across_a_jump_puts_no_clock_ahead() {
+        let (me, time, mut clock) = (Incarnation(1), UnixTime(1 << 60), PeerClock::UNKNOWN);
+        let (monotonic, lag) = (Moment(0), Some((me, -800_000)));
+        let theirs =
+            Clocks { monotonic, wall: time, steered: Some(time), reading: time, steady_lag: None, lag };
+        clock.trust_delay();
+        clock.handle_reading(me, Now::default(), &theirs);
+        assert!(clock.slot_clock().unwrap().time <= time);
+    }
 
     #[test]
     fn a_queue_in_either_direction_is_no_skew_but_hides_no_more_than_itself() {

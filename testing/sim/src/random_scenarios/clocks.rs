@@ -139,15 +139,18 @@ pub fn leaps(world: &mut World) -> Step {
         }
     }
     [machines, NodeSet::EMPTY].into_iter().for_each(|nodes| world.step_wall_clocks(nodes, 0));
-    // It runs on for half of a lead, and then stands still for all of it. An idle shard looks at the clocks every 4 s.
-    let (lead, lag) = (world.checker.time.greatest_lead(), world.checker.time.greatest_lag().max(outages));
-    let deadline = world.now() + (lead * 3 / 2).max(lag / 2) + Duration::from_secs(5);
+    let set_right_at = world.now();
     loop {
         demand_every_shard_decides(world)?;
         let error = world.checker.time.latest_error();
         if error < MOST_LEAD {
             return Ok(());
         }
+        // It runs on for half of a lead, and then stands still for all of it. An idle shard looks at the clocks every 4 s. The lead
+        // may have come just now, as the clocks' corrections are heard one by one.
+        let (lead, lag) =
+            (world.checker.time.greatest_lead(), world.checker.time.greatest_lag().max(outages));
+        let deadline = set_right_at + (lead * 3 / 2).max(lag / 2) + Duration::from_secs(5);
         demand!(world.now() < deadline, LedgerTime, "ledger time is still {error:?} off");
         world.run_for(Duration::from_secs(1))?;
     }
