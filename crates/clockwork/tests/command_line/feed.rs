@@ -216,7 +216,7 @@ fn last_entries(harness: &Harness) -> Vec<u64> {
 }
 
 #[test]
-fn an_idle_shard_writes_only_while_a_reader_holds_back_a_change() {
+fn an_idle_shard_writes_only_for_its_calendar_or_while_a_reader_holds_back_a_change() {
     let harness = start(Grid::new(2, 3), "1MiB");
     let changed_since = |before: &[u64]| {
         thread::sleep(Duration::from_millis(500));
@@ -229,12 +229,27 @@ fn an_idle_shard_writes_only_while_a_reader_holds_back_a_change() {
     let mut reader = Background::start(harness.path(), "feed --from start");
     reader.wait_for(r#""balance":41"#);
     assert_eq!(changed_since(&at_first), 3, "the change had to wait for every shard");
-    let level = last_entries(&harness);
-    assert_eq!(changed_since(&level), 0, "the reader needs nothing");
+
+    // A shard that has an entry logs another for its calendar every 4,000 slots, or two if both sequencers do so at once.
+    let writing_more_during = |step: &dyn Fn()| {
+        let (mut last_for_calendar, mut writes_more) = (last_entries(&harness), [false; 3]);
+        for _ in 0..20 {
+            step();
+            thread::sleep(Duration::from_millis(25));
+            for (shard, slot) in last_entries(&harness).into_iter().enumerate() {
+                match slot - last_for_calendar[shard] {
+                    0..100 => {}
+                    100..3_900 => writes_more[shard] = true,
+                    _ => last_for_calendar[shard] = slot,
+                }
+            }
+        }
+        writes_more.into_iter().filter(|&it| it).count()
+    };
+    assert_eq!(writing_more_during(&|| {}), 0, "the reader needs nothing");
 
     // These are more pages than a reader fetches ahead, and the merge has no use for any of them.
-    (0..20).for_each(|_| assert_eq!(harness.balance(), 41));
-    assert_eq!(changed_since(&level), 1, "reads are not in the feed");
+    assert_eq!(writing_more_during(&|| assert_eq!(harness.balance(), 41)), 1, "reads are not in the feed");
     harness.decide("credit --account 1 --amount 1").exits(0);
     reader.wait_for(r#""balance":42"#);
 }
