@@ -9,7 +9,7 @@ from processes import Cluster
 
 def pytest_xdist_auto_num_workers():
     """Each worker keeps a cluster or two on their schedule."""
-    return len(os.sched_getaffinity(0)) // 6
+    return len(os.sched_getaffinity(0)) // 8
 
 
 @pytest.hookimpl(wrapper=True)

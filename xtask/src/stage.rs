@@ -3,8 +3,8 @@
 //! The workspace is compiled once, so the program under test has the features that the simulator asks for, such as the hooks for
 //! planted bugs. Nothing in it plants one, and `.ci/production-build` checks that they stay out of production.
 //!
-//! A cluster keeps a schedule of 1 ms, so none starts before the optimized builds have ended. It then mostly waits, and the simulator runs
-//! in the time that is left over. See journal/decisions/quick-ci.md.
+//! A cluster keeps a schedule of 1 ms, so none starts before the builds and the simulator have ended. With all suites at once,
+//! syncs took seconds. See journal/decisions/quick-ci.md.
 
 use std::fs;
 use std::num::NonZero;
@@ -89,7 +89,19 @@ impl Stage {
 
     /// Whether it begins only once `other` has ended.
     pub fn follows(self, other: Self) -> bool {
-        self.needs().contains(&other) || (!run_at_once() && (other as u8) < self as u8)
+        self.needs().contains(&other)
+            || other.phase() < self.phase()
+            || (!run_at_once() && (other as u8) < self as u8)
+    }
+
+    /// Stages of one phase run side by side. The simulator takes every core, and each later phase as much as one disk can sync.
+    fn phase(self) -> u8 {
+        match self {
+            Self::Build | Self::Tools | Self::Dependencies | Self::Lint | Self::Rust => 0,
+            Self::Simulator | Self::Libraries | Self::Docs => 0,
+            Self::Program | Self::EndToEnd => 1,
+            Self::Regressions => 2,
+        }
     }
 
     /// A command that runs the stage and records its time.
