@@ -184,7 +184,7 @@ def test_rows_are_posted_once_however_their_file_is_copied_sorted_or_respelled(a
     ada, ids = aged
     rows = [ada.row(ids(), 1, merchant="CAFE", reference=f"{number:023}") for number in range(1, 2_001)]
     assert set(ada.clear(*rows)) == {"no_hold"}
-    respelled = [row | {"merchant": "Cafe Ltd", "note": "again", "reference": int(row["reference"])} for row in reversed(rows)]
+    respelled = [row | {"merchant": "Cafe Ltd", "type": "purchase", "note": "again", "reference": int(row["reference"])} for row in reversed(rows)]
     assert set(ada.clear(*respelled)) == {"done_before"}
     tuesday = [ada.row(ids(), 1) for _ in range(100)]
     assert Counter(ada.clear(*tuesday, *rows[700:702])) == {"no_hold": 100, "done_before": 2}
@@ -309,7 +309,8 @@ def test_an_exception_is_listed_once_with_its_copies_and_two_operators_post_it_o
         runs = list(pool.map(lambda choice: ada.resolve(f"{key} {choice}"), choices))
     assert len({choice for choice, run in zip(choices, runs) if run.returncode == 0}) == 1, runs
     assert "has been resolved with" in ada.resolve(f"{key} --dismiss").stderr
-    assert (ada.clear(row), ada.listed(), ada.books()[0]) == (["resolved"], [], 350)
+    held = 0 if runs[-1].returncode == 0 else 250
+    assert (ada.clear(row), ada.listed(), ada.books()) == (["resolved"], [], (350, held))
 
 
 def test_a_dismissed_row_is_never_posted_although_its_cause_is_mended(archived):

@@ -52,8 +52,10 @@ impl Header {
 
     /// A column without a name goes by its number, counted from 1.
     pub fn unused_but(&self, ignored: &[String]) -> anyhow::Result<UnusedColumns> {
-        let is_ignored = |name: &str| ignored.iter().any(|it| letters(it) == letters(name));
-        if let Some((used, _)) = self.places.iter().find(|(name, _)| is_ignored(name)) {
+        // Not by their letters alone, or naming `#` would pass `+/-` too.
+        let spelling = |name: &str| name.replace(['_', ' '], "").to_lowercase();
+        let is_ignored = |name: &str| ignored.iter().any(|it| spelling(it) == spelling(name));
+        if let Some((used, _)) = self.places.iter().find(|&&(_, place)| is_ignored(&self.names[place])) {
             anyhow::bail!("the column `{used}` is used, so it cannot be ignored");
         }
         let places = (0..self.named_width()).filter(|&place| self.column_at(place).is_none());
@@ -62,6 +64,15 @@ impl Header {
             name => (!is_ignored(name)).then(|| (place, quoted(name))),
         });
         Ok(UnusedColumns(unused.collect()))
+    }
+
+    /// Whether a line without numbers is this header in some spelling, or another one. `None` if it names none of its columns.
+    pub fn is_repeated_by<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Option<bool> {
+        let mut names = Vec::from_iter(fields.map(|name| letters(&String::from_utf8_lossy(name))));
+        let is_header = self.places.iter().any(|(column, _)| names.contains(&letters(column)));
+        while names.len() > self.named_width() && names.pop_if(|name| name.is_empty()).is_some() {}
+        let own = self.names[..self.named_width()].iter().map(|name| letters(name));
+        is_header.then(|| own.eq(names))
     }
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {

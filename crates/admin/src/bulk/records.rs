@@ -45,7 +45,6 @@ pub struct Records<R> {
     fields: Fields,
     bytes_read: u64,
     header: Header,
-    header_text: Vec<u8>,
     remarks: Vec<(Line, String)>,
 }
 
@@ -65,14 +64,12 @@ impl<R: Read> Records<R> {
             fields: Fields::new(separator),
             bytes_read: 0,
             header,
-            header_text: Vec::new(),
             remarks: Vec::new(),
         };
         while records.read_line()? && records.line < header_line {
             records.pass_title(header_line)?;
         }
         ensure!(records.fields.split(&records.text), "line {} does not end", header_line.0);
-        records.header_text = records.text.trim_ascii().into();
         let others = records.header.unused();
         if !others.is_empty() {
             records.remarks.push((header_line, format!("these columns are not used: {}", others.join(", "))));
@@ -117,11 +114,26 @@ impl<R: Read> Records<R> {
                     self.line.0
                 );
             }
-            if !self.fields.is_blank() && self.text.trim_ascii() != self.header_text {
+            if !self.fields.is_blank() && !self.repeats_header()? {
                 return Ok(Some(self.line));
             }
         }
         Ok(None)
+    }
+
+    /// Fails at a header with other columns. It is no malformed row that could be skipped, as those below it would be misread.
+    fn repeats_header(&self) -> anyhow::Result<bool> {
+        let is_number = |field: &[u8]| !field.is_empty() && field.iter().all(u8::is_ascii_digit);
+        if self.header.known_places().any(|place| is_number(self.fields.get(place).trim_ascii())) {
+            return Ok(false);
+        }
+        let is_repeated = self.header.is_repeated_by(self.fields.iter());
+        ensure!(
+            is_repeated != Some(false),
+            "line {} is a second header, with other columns than the first; give each part a file of its own",
+            self.line.0
+        );
+        Ok(is_repeated.is_some())
     }
 
     /// The present row, if it has no line ending and a cut may have changed it. The first pass over a file must ask.
@@ -172,7 +184,6 @@ impl<R: Read> Records<R> {
             fields: Fields::new(self.fields.separator),
             bytes_read: 0,
             header: self.header.clone(),
-            header_text: self.header_text.clone(),
             remarks: Vec::new(),
         }))
     }
@@ -361,6 +372,7 @@ mod tests {
             ("sep=;\nMonday's 12\" file, by account;\n;\naccount;amount\n;\n\n7;100\n ; \n", "7:7:100"),
             (",account,amount,,\n0,7,100,,\n1,8,5\n", "2:7:100 3:8:5"),
             ("account,amount\n7,100\naccount,amount\n8,5\n", "2:7:100 4:8:5"),
+            ("account,amount\n7,100\n\u{feff}Account,AMOUNT,\n8,5\n", "2:7:100 4:8:5"),
             ("account,amount\n", ""),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
@@ -470,6 +482,8 @@ mod tests {
             ("account,amount,hold_id\n", "looks like `hold`"),
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
+            ("account,amount\n7,100\namount,account\n5,8\n", "line 3 is a second header"),
+            ("account,amount\n7,100\ncard,amount\n4111111111111111,5\n", "line 3 is a second header"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
             (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),

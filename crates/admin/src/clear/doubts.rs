@@ -148,6 +148,8 @@ mod tests {
         assert!(refusal("debit_credit,town", "C,", &[]).unwrap().contains("say: `debit_credit`, `town`."));
         assert!(refusal("debit_credit,town", "C,", &["Town"]).unwrap().contains("say: `debit_credit`."));
         assert!(refusal("type,debit_credit", ",C", &[]).unwrap().contains("say: `debit_credit`."));
+        assert!(refusal("#,+/-", "1,-", &["#"]).unwrap().contains("say: `+/-`."));
+        assert!(refusal("note", "REFUND", &[]).unwrap().contains("say: `note`."));
         assert!(refusal("merchant,", "SHOES,C", &[]).unwrap().contains("say: 2."));
         assert!(refusal("type", "refund", &["type"]).unwrap().contains("cannot be ignored"));
         assert_eq!(refusal("Post Code,", "75001,0", &["post_code", "2"]), None);

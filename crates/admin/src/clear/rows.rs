@@ -17,16 +17,7 @@ use crate::bulk::{Columns, Line, PLAIN, ROUNDED, Records, is_longest_number, is_
 const COLUMNS: Columns = Columns {
     required: &[&["account", "card"], &["amount"]],
     weighty: &["life_cycle", "step", "reference", "currency", "type", "hold"],
-    optional: &[
-        "sent_at",
-        "trace",
-        "acquirer",
-        "terminal",
-        "retrieval_number",
-        "merchant",
-        "category",
-        "note",
-    ],
+    optional: &["sent_at", "trace", "acquirer", "terminal", "retrieval_number", "merchant", "category"],
 };
 
 /// The columns that may have more digits than a spreadsheet shows.
@@ -205,7 +196,7 @@ impl<R: Read> Rows<R> {
             "step" => value.len() == "P01".len(),
             "reference" => value.len() == MOST_REFERENCE_BYTES,
             "hold" | "life_cycle" => is_whole_id(value),
-            "merchant" | "category" | "retrieval_number" | "note" => true,
+            "merchant" | "category" | "retrieval_number" => true,
             // These quote a message, which only a row without an ID does.
             _ => !self.records.field("life_cycle").is_empty(),
         })
