@@ -53,7 +53,16 @@ impl TimeGaps {
         self.0.iter().filter_map(|(_, status)| awaited_wall(status)).max()
     }
 
-    /// Has the shards that are behind their wall clocks follow them, and waits until they have.
+    /// A shard that does not serve may be behind unseen, so it counts too.
+    fn first_to_wait(&self, shards: &admin::Shards) -> Option<ShardId> {
+        shards.ids().iter().find(|&shard| {
+            let replicas =
+                || self.0.iter().map(|(_, it)| it).filter(|it| it.shard == shard && !it.is_witness);
+            replicas().any(|it| awaited_wall(it).is_some()) || replicas().all(|it| it.state != State::Serving)
+        })
+    }
+
+    /// Has the shards that are behind their wall clocks follow them, and waits until every shard serves on time.
     pub fn accept(&self, cluster: &Cluster) -> anyhow::Result<()> {
         let behind: BTreeSet<_> =
             self.0.iter().filter(|(_, it)| awaited_wall(it).is_some()).map(|(_, it)| it.shard).collect();
@@ -62,14 +71,12 @@ impl TimeGaps {
         for (_, outcome) in survey(told, |process| admin::accept_time(cluster, process)) {
             outcome.context("not every process was told, so run this again if a shard still waits")?;
         }
-        let began = Instant::now();
-        while let Some((_, waiting)) =
-            Self::survey(cluster).0.iter().find(|(_, it)| awaited_wall(it).is_some())
-        {
+        let (shards, began) = (admin::Shards::learn(cluster)?, Instant::now());
+        while let Some(waiting) = Self::survey(cluster).first_to_wait(&shards) {
             ensure!(
                 began.elapsed() < ACCEPTED_WITHIN,
                 "shard {} has not taken the time; see `clockwork status`, and run this again once it serves",
-                waiting.shard.0
+                waiting.0
             );
             thread::sleep(BETWEEN_LOOKS);
         }
