@@ -8,6 +8,7 @@ from machines import World, give_up, new_id, until, verdict
 from memory import flip
 
 BALANCE = 0x2A5B6C7
+damaged: set[World] = set()
 
 
 def stage(**settings: int) -> World:
@@ -23,6 +24,7 @@ def stage(**settings: int) -> World:
 
 def damage(w: World) -> None:
     flip(w.proc("r0s0").pid, BALANCE, BALANCE | 1 << 26)
+    damaged.add(w)
 
 
 def pay_until_published(w: World, count: int) -> None:
@@ -55,4 +57,11 @@ def hand_over_and_judge(w: World) -> None:
 def judge(w: World, code: int) -> None:
     paid = w.pay(1, BALANCE + 1000)
     is_right = bool(paid) and (paid[0], paid[-1]) == ("insufficient_funds", BALANCE)
-    verdict(code != 0 or not is_right, f"the command exited {code}, and a payment of 1000 more than the balance gets {paid}")
+    conclude(w, code != 0 or not is_right, f"the command exited {code}, and a payment of 1000 more than the balance gets {paid}")
+
+
+def conclude(w: World, is_broken: bool, text: str) -> None:
+    """A right balance proves nothing if the flip has missed the ledger."""
+    if not is_broken and w in damaged and "the memory is faulty" not in w.log("r0s0"):
+        give_up("r0s0 never met the flipped bit")
+    verdict(is_broken, text)

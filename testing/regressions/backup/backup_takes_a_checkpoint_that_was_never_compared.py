@@ -7,7 +7,7 @@ It needs the right to write to the memory of its own child.
 
 import re
 
-from _faulty_memory import BALANCE, damage, pay_until_published, stage
+from _faulty_memory import BALANCE, conclude, damage, pay_until_published, stage
 from machines import CONTROL, SMALL, verdict
 
 w = stage()
@@ -19,4 +19,4 @@ if w.run("backup", "--to", w.dir + "/backup").returncode or w.run("backup", "--v
 sizes = [it for key, value in SMALL.items() for it in ("--set", f"{key}={value}")]
 w.cli("restore", "--from", w.dir + "/backup", "--dir", w.dir + "/new", *sizes)
 balance = int(re.search(r"(?m)^1 (\d+)", w.cli("inspect", w.dir + "/new/r0s0", "--accounts").stdout)[1])
-verdict(balance != BALANCE, f"the last answer gave {BALANCE}, and the backup restores {balance}")
+conclude(w, balance != BALANCE, f"the last answer gave {BALANCE}, and the backup restores {balance}")
