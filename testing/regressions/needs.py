@@ -20,6 +20,7 @@ NEEDS = [
     Need("loop devices", r'mkfs|Disk\("ext4"', "truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image ."),
     Need("nft", r"\bnft\b|\bw\.(cut|isolate|heal)\(", "nft add table ip probe"),
     Need("tc", r"\bqdisc\b", "tc qdisc add dev lo root htb"),
+    Need("veth", r"\bveth\b", "ip link add name probe type veth"),
     Need("strace", r"\bstrace\b", "strace true"),
     Need("SeaweedFS", r"\bweed\b|_seaweed|\bBucket\(", "weed version"),
 ]

@@ -27,6 +27,8 @@ pub use link::Link;
 pub struct Examination<'a> {
     /// The syncs are made here, or in its nearest ancestor that exists.
     pub folder: &'a Path,
+    /// That by which the other doctors know this one.
+    pub name: &'a str,
     /// Where the other doctors' probes arrive.
     pub address: SocketAddr,
     /// The other doctors, with the names of their nodes.

@@ -28,6 +28,9 @@ pub struct Rehearsal<'a> {
 
 struct Peer {
     address: SocketAddr,
+    /// Where its probes come from. Its host chooses that, and may have other addresses than its name does.
+    source: SocketAddr,
+    signature: String,
     longest_datagram: usize,
     link: Link,
 }
@@ -40,15 +43,21 @@ impl<'a> Rehearsal<'a> {
         })?;
         socket.set_nonblocking(true)?;
         net::host::enlarge_buffers(&socket)?;
-        // A packet that is too long must be lost, and not cut up on the way.
-        match address {
-            SocketAddr::V4(_) => sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?,
-            SocketAddr::V6(_) => sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?,
+        // A packet that is too long must be lost, and not cut up on the way. An IPv6 socket may send by IPv4 too.
+        sockopt::set_ip_mtu_discover(&socket, Ipv4PathMtuDiscovery::DO)?;
+        if address.is_ipv6() {
+            sockopt::set_ipv6_mtu_discover(&socket, Ipv6PathMtuDiscovery::DO)?;
         }
-        let peers = examination.peers.iter().map(|&(_, address)| {
+        let peers = examination.peers.iter().map(|&(ref name, address)| {
             let longest_datagram =
                 route_mtu(address).unwrap_or(0).saturating_sub(net::host::header_bytes(address));
-            Peer { address, longest_datagram, link: Link::default() }
+            Peer {
+                address,
+                source: address,
+                signature: signature(name),
+                longest_datagram,
+                link: Link::default(),
+            }
         });
         let buffer = vec![0; LARGEST_PACKET];
         Ok(Self { examination, socket, peers: peers.collect(), buffer, start: Instant::now() })
@@ -98,14 +107,16 @@ impl<'a> Rehearsal<'a> {
         loop {
             let arrival = self.socket.recv_from(&mut self.buffer);
             let now = self.start.elapsed();
-            // A socket for both kinds of address shows an IPv4 sender as an IPv6 one.
-            if let Ok((bytes, from)) = arrival
-                && let Some(peer) = self
-                    .peers
-                    .iter_mut()
-                    .find(|peer| peer.address == SocketAddr::new(from.ip().to_canonical(), from.port()))
-            {
-                peer.link.receive(now, &self.buffer[..bytes]);
+            if let Ok((bytes, from)) = arrival {
+                // A socket for both kinds of address shows an IPv4 sender as an IPv6 one.
+                let from = SocketAddr::new(from.ip().to_canonical(), from.port());
+                let probe = &self.buffer[..bytes];
+                let is_sender =
+                    |it: &&mut Peer| it.source == from || probe.ends_with(it.signature.as_bytes());
+                if let Some(peer) = self.peers.iter_mut().find(is_sender) {
+                    peer.source = from;
+                    peer.link.receive(now, probe);
+                }
             }
             let Some(left) = until.checked_sub(now) else { return now };
             if may_sleep && arrival.is_err() {
@@ -119,9 +130,10 @@ impl<'a> Rehearsal<'a> {
 
     /// A probe that cannot be sent is one more that is lost.
     fn send_probes(&mut self, pads: bool) {
-        for Peer { address, longest_datagram, link } in &mut self.peers {
+        let signature = signature(self.examination.name);
+        for Peer { address, longest_datagram, link, .. } in &mut self.peers {
             let now = self.start.elapsed();
-            _ = self.socket.send_to(&link.probe(now), *address);
+            _ = self.socket.send_to(&[&link.probe(now), signature.as_bytes()].concat(), *address);
             if let Some(probe) = pads.then(|| link.padded_probe(now, *longest_datagram)).flatten() {
                 _ = self.socket.send_to(&probe, *address);
             }
@@ -138,6 +150,11 @@ impl<'a> Rehearsal<'a> {
         });
         links.collect()
     }
+}
+
+/// What follows each probe that keeps the beat, from the doctor of the process with this name.
+fn signature(name: &str) -> String {
+    format!(" {name}")
 }
 
 fn route_mtu(peer: SocketAddr) -> Option<usize> {

@@ -63,7 +63,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             "Waiting up to {timeout:?} for the other hosts' doctors, and then measuring for {length:?}."
         );
     }
-    let findings = Examination { folder: &folder, address, peers, timeout, length }.run()?;
+    let name = place.map_or("", |(cluster, node)| cluster.node(node).name.as_str());
+    let findings = Examination { folder: &folder, name, address, peers, timeout, length }.run()?;
     let is_router = place.is_some_and(|(_, process)| process.is_router());
     let is_spare = place.is_some_and(|(_, process)| process.is_spare());
     let advice = Advice::new(&findings, &Baseline { is_router, is_spare, ..baseline(cluster.as_ref()) });
