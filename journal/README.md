@@ -157,6 +157,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
 | [cost-of-the-fixes-since-0.3](runs/cost-of-the-fixes-since-0.3.md) | The peak before and after those fixes. |
 | [review-of-changed-tests](runs/review-of-changed-tests.md) | Whether the tests that changed since release 0.3 are as strict as before. |
+| [check-of-tests-memory-names-and-sites](runs/check-of-tests-memory-names-and-sites.md) | Whether a check became weaker in 0.5, and an independent test of faulty memory, host names and lost sites. |
 | [check-of-clearing](runs/check-of-clearing.md) | An independent test of clearing and its files in 0.5. |
 | [promise-checks](runs/promise-checks.md) | Each run against the list of promises, and a verdict for every one. |
 | [release-0.1](runs/release-0.1.md) | Which commit it is, and what it passed. |
