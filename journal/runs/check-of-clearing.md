@@ -22,7 +22,7 @@ Three kinds of file moved the wrong money with the exit code 0, and [are fixed](
 
 Not tried were the key's proof after a migration from 0.1, folders of 0.3, and `recover accept-loss`.
 
-Two small things stay. A request that is no HTTP gets a 400 without `Cache-Control`. And a file's reference loses its padding while a `digest` does not, so a row that comes both ways, padded and under two steps, is posted twice.
+Two small things stay. A request that is no HTTP gets a 400 without `Cache-Control`. And a file's reference loses its padding while a `digest` does not, so a row that comes both ways, padded and under two steps, is posted twice. That was fixed afterward: a row's `digest` now loses its padding too.
 
 ## The slow `clear` after a split
 

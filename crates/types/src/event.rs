@@ -155,7 +155,9 @@ impl Event {
     }
 
     /// The same with the digest of `text`, or with none if that is empty. Leading zeros do not count, as spreadsheets drop them.
+    /// Nor does the padding of a row's reference, which a file's reader removes.
     pub fn digesting(self, text: &str) -> Self {
+        let text = if self.class == EventClass::Row { text.trim() } else { text };
         Self {
             digest: if text.is_empty() {
                 0
@@ -366,6 +368,12 @@ impl Applied {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_rows_reference_is_the_same_with_and_without_padding() {
+        let digest = |text| Event::new(Step::P01, EventClass::Row, 7).digesting(text).digest;
+        assert_eq!([digest(" 0741 "), digest("  ")], [digest("741"), 0]);
+    }
 
     #[test]
     fn a_step_is_a_letter_and_two_digits_from_01() {

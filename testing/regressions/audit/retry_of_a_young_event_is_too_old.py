@@ -37,7 +37,7 @@ def ask(*request):
 ask(16 + 64, new_id(), 7, 5000, EUROS + bytes(8))
 purchase = new_id()
 authorization = (56 + 64, purchase, 7, 600, EUROS + struct.pack("<BBqQ", 1, 0, 0, 0))
-row = (56 + 64, purchase, 7, 420, EUROS + struct.pack("<BBqQ", 101, 3 + 8, 0, 0))
+row = (56 + 64, purchase, 7, 420, EUROS + struct.pack("<BBqQ", 101, 3 + 8, 0, 0x5EED_0000_0000_0001))
 posting = (40, new_id((purchase >> 80) - (0 if "--control" in sys.argv else 117_000)), 7, 420, purchase.to_bytes(16, "little"))
 marker = (1, new_id((purchase >> 80) - 117_000), 8, 1)
 ask(*marker)
