@@ -4,6 +4,12 @@
 **Answer.** It compiles the workspace once, runs the three suites of clusters side by side at about their old concurrency, and gives the simulator the idle time.
 **Date.** 2027-01-10. **Status.** It stands. The figures below are of parts, on a busy machine, so the total is an estimate until a whole run has been timed.
 
+## The first whole run
+
+With every suite side by side, beside a few other builds, the run collapsed. Syncs took 0.2 to 2 s, threads waited in the block layer's writeback throttle, and 11 of the first 13 tests of the program failed. Stopping the simulator did not help.
+The same suites, with their folders in memory and a load of over 300, then passed but for real faults. So the limit is the disk, and not the cores. The suites that start clusters now run in turn again, after the simulator: first the program's tests with the end-to-end tests, and then the scripts.
+The estimates below are from before that. Keeping clusters' folders in memory where there is enough of it is the next thing to try.
+
 ## The problem
 
 CI had grown from 4 to 26 minutes, and nothing recorded where the time went. A review estimated 9 minutes for the builds and the simulator, 11 for the program's and the Python tests, and 6 for the regression scripts.

@@ -8,7 +8,10 @@ use clockwork_server::gateways::Limits;
 use net::HandshakeQueueLimits;
 use router::ConnectionLimits;
 use types::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
-use types::{Annotations, ClusterId, Kind, Late, Outcome, Request, RulesVersion};
+use types::{
+    AccountId, Annotations, ClusterId, Event, EventClass, Exception, Kind, Late, Outcome, Request, RequestId,
+    RulesVersion, Step,
+};
 
 use crate::harness::{CLUSTER, LONG, Node, Raw, eventually, request};
 
@@ -233,8 +236,8 @@ fn invalid_requests_are_refused_before_they_take_any_of_the_in_flight_limit() {
 fn a_router_that_has_yet_to_learn_the_version_in_use_passes_on_only_what_every_version_has() {
     let (node, buffer) = (Node::start(0), &mut Vec::new());
     let mut gateway = Raw::greet(&node);
-    let named = Annotations { merchant_name: "Café", ..Annotations::default() };
-    gateway.send(1, request(Kind::AUTHORIZE, 1).annotate(&named, buffer)).unwrap();
+    let newest = Exception::new(Event::new(Step::P01, EventClass::Advice, 5), Outcome::NO_SUCH_HOLD);
+    gateway.send(1, newest.request(AccountId(1), RequestId(1), buffer)).unwrap();
     assert_eq!(gateway.answers(1), [(Outcome::UNAVAILABLE, 0)]);
     assert!(node.core().seen.is_empty());
 }
