@@ -90,7 +90,7 @@ impl Backup {
     }
 
     /// That of any of its shards. A moment names only the wall clocks' time, which may have leapt.
-    pub(super) fn latest_ledger_time(&self) -> Option<types::UnixTime> {
+    pub fn latest_ledger_time(&self) -> Option<types::UnixTime> {
         self.moment.is_none().then_some(self.summary.time)
     }
 
@@ -362,11 +362,15 @@ impl ShardReader<'_> {
         }
     }
 
-    /// The manifest gives each bucket to one shard. If every ledger agrees, no account is in the backup twice or not at all.
+    /// The manifest gives each bucket to one shard. If every ledger agrees, each account is in the backup.
+    ///
+    /// A ledger learns of a split with its next entry. In a moment before that, it still has the other half's accounts too.
     fn has_its_buckets(&self, ledger: &Ledger) -> bool {
         let map = &self.backup.summary.shard_map;
-        let unsplit = || ShardMap::from(map.first()).buckets_of(self.shard);
-        ledger.scope().map(|scope| scope.buckets).or_else(unsplit) == map.buckets_of(self.shard)
+        let then = map.at(ledger.applied().slot);
+        let expected = map.buckets_of(self.shard).and_then(|own| then.buckets_of(then.shard_of(own.first)));
+        let unsplit = || ShardMap::from(map.first()).buckets_of(ledger.shard());
+        ledger.scope().map(|scope| scope.buckets).or_else(unsplit) == expected
     }
 
     fn load(

@@ -146,9 +146,14 @@ impl Backup {
         if let Some(currency) = currency {
             resharder = resharder.with_currency(currency);
         }
+        let has_splits = !summary.shard_map.splits().is_empty();
         for old in map.overlap(shard, &summary.shard_map).iter() {
+            // Just after a split, both halves may still have all the accounts.
+            let was_its_own = |account| !has_splits || summary.shard_map.shard_for(account) == old;
             resharder
-                .take_from(self.replay(old)?, |account| map.shard_for(account) == shard)
+                .take_from(self.replay(old)?, |account| {
+                    map.shard_for(account) == shard && was_its_own(account)
+                })
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
         if keeps_archive {

@@ -126,7 +126,10 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         )
     };
     report(backup.summary(), &rebuilt, &[], &conclusion, args.json);
-    tracing::info!("{}", jump_from(backup.summary().time, UnixTime(0) + UNIX_EPOCH.elapsed()?));
+    let times = rebuilt.iter().filter_map(|it| Some(it.stats.calendar?.time));
+    if let Some(time) = times.max().or(backup.latest_ledger_time()) {
+        tracing::info!("{}", jump_from(time, UnixTime(0) + UNIX_EPOCH.elapsed()?));
+    }
     Ok(ExitCode::SUCCESS)
 }
 

@@ -5,17 +5,18 @@
 
 use std::sync::Mutex;
 
+use ledger::Calendar;
 use rayon::prelude::*;
 use serde::Serialize;
 use storage::PartId;
-use types::{Decided, Digest, Entry, Settings, ShardId, ShardMap, Slot, UnixTime};
+use types::{Decided, Digest, Entry, Malformed, Settings, ShardId, ShardMap, Slot, UnixTime};
 
 use super::names::{Base, Name, Segment};
 use super::reader::Reader;
 use super::records::{BaseRecord, Header, Progress};
 use super::survey::{Leg, Route};
 use super::{times, wall_time};
-use crate::backup::files::{Shelf, Whereabouts, Writer, encode_segment};
+use crate::backup::files::{Shelf, Whereabouts, Writer, decode_segment, encode_segment};
 use crate::backup::{BackupError, Manifest, Place, ShardFiles, Summary};
 
 /// Which moment of a backup is meant.
@@ -60,6 +61,24 @@ pub struct Plan {
     has_archive: bool,
 }
 
+impl Plan {
+    /// Returns the ledger time at the end of its log, unless its slots tell that.
+    fn copy(&self, mut writer: Writer) -> Result<Option<UnixTime>, BackupError> {
+        let ShardFiles { checkpoint, segments, .. } = &self.files;
+        self.shelf.read_all(&checkpoint.parts).try_for_each(|file| writer.write(file?).map(drop))?;
+        let mut calendar = checkpoint.image.calendar();
+        for file in self.shelf.read_all(segments) {
+            let file = file?;
+            let entries =
+                decode_segment(&file).map_err(|Malformed(what)| BackupError::Damaged(what.into()))?;
+            calendar = entries.iter().fold(calendar, Calendar::after);
+            writer.write(file)?;
+        }
+        writer.finish(&self.files.ids().collect())?;
+        Ok(calendar.map(|it| it.time).filter(|&time| time > UnixTime(0)))
+    }
+}
+
 impl Moment {
     /// `None` if `place` is no continuous backup.
     pub fn find(place: &Place, when: When) -> Result<Option<Self>, BackupError> {
@@ -98,12 +117,14 @@ impl Moment {
             return Err(BackupError::NotEmpty(to.to_string()));
         }
         to.claim()?;
-        let manifest = self.manifest(self.archived.unwrap_or(Slot::NEVER), |shard, plan| {
+        let times = Mutex::new(Vec::new());
+        let mut manifest = self.manifest(self.archived.unwrap_or(Slot::NEVER), |shard, plan| {
             tracing::info!("copying shard {}", shard.0);
-            let (ids, mut writer) = (Vec::from_iter(plan.files.ids()), Writer::new(to.clone(), shard));
-            plan.shelf.read_all(&ids).try_for_each(|file| writer.write(file?).map(drop))?;
-            writer.finish(&ids.into_iter().collect())
+            plan.copy(Writer::new(to.clone(), shard)).map(|time| times.lock().unwrap().push(time))
         })?;
+        // A restore begins at an ordinary backup's time, so that must be ledger time. The wall clocks may have leapt.
+        let times = times.into_inner().unwrap().into_iter();
+        manifest.time = times.map(|it| it.unwrap_or(manifest.time)).max().expect("a cluster has a shard");
         manifest.write_to(to).map(|()| manifest)
     }
 
