@@ -1,6 +1,7 @@
 //! Packing closed volumes, and removing what no kept moment needs.
 
 use std::collections::BTreeSet;
+use std::error::Error;
 use std::thread;
 use std::time::{Duration, Instant, UNIX_EPOCH};
 
@@ -28,11 +29,12 @@ pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
     while !run.is_over() {
         if next_look <= Instant::now() {
             next_look = Instant::now() + BETWEEN_LOOKS_AT_THE_ARCHIVE;
-            let end = end_of_archive(run).inspect_err(|error| {
-                unread_archive
-                    .warn(&format_args!("cannot see how much of the log the archive may need: {error}"));
-            });
-            *run.archived.lock().unwrap() = end.ok().flatten();
+            // An archive that is out of reach is likely to be falling behind, so the end that was last seen stands.
+            match end_of_archive(run) {
+                Ok(end) => *run.archived.lock().unwrap() = end,
+                Err(why) => unread_archive
+                    .warn(&format_args!("cannot see how much of the log the archive may need: {why}")),
+            }
         }
         // A leap of its own clock counts only from the next start.
         match round(run, wall_clock().min(began_at + began.elapsed())) {
@@ -44,9 +46,13 @@ pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
     Ok(())
 }
 
-fn end_of_archive(run: &Run) -> Result<Option<Slot>, archive::ArchiveError> {
+fn end_of_archive(run: &Run) -> Result<Option<Slot>, Box<dyn Error>> {
     let Some(name) = &run.cluster.archive else { return Ok(None) };
-    archive::end_of(&Place::at(name)?, run.cluster.id)
+    let end = archive::end_of(&Place::at(name)?, run.cluster.id)?;
+    if end.is_none() && run.archived.lock().unwrap().is_some() {
+        return Err(format!("{name} no longer has this cluster's archive").into());
+    }
+    Ok(end)
 }
 
 fn round(run: &Run, now: UnixTime) -> Result<(), BackupError> {
