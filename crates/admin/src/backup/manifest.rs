@@ -19,6 +19,8 @@ const MAGIC: [u8; 8] = *b"CLKWBKUP";
 pub(crate) const FORMAT: u32 = 9;
 /// That of a backup with children, so that a release which knows of none says why it cannot read it.
 pub(crate) const FORMAT_WITH_SPLITS: u32 = 10;
+/// The same for one with a calendar in some checkpoint, which release 0.4 would call damaged.
+const FORMAT_WITH_CALENDAR: u32 = 11;
 /// What a cluster file allows.
 const BUDGETS: RangeInclusive<u64> = 1 << 20..=1 << 40;
 /// A manifest may be this part of the machine's memory. An honest one has some tens of bytes for each part, and a forged one may grow
@@ -92,13 +94,16 @@ impl Manifest {
 
     /// The file's contents.
     pub fn encode(&self) -> Vec<u8> {
-        seal(if self.splits.is_empty() { FORMAT } else { FORMAT_WITH_SPLITS }, self)
+        let mut images = self.shards.iter().map(|it| &it.checkpoint.image);
+        let has_calendar = images.any(|it| it.applied.slot > Slot(0) && it.calendar().is_some());
+        let otherwise = if self.splits.is_empty() { FORMAT } else { FORMAT_WITH_SPLITS };
+        seal(if has_calendar { FORMAT_WITH_CALENDAR } else { otherwise }, self)
     }
 
     /// Reads a file of this release's format that nobody has vouched for.
     pub fn decode(file: &[u8]) -> Result<Self, BackupError> {
         match unseal(file).ok_or_else(garbled)? {
-            (FORMAT | FORMAT_WITH_SPLITS, contents) => {
+            (FORMAT | FORMAT_WITH_SPLITS | FORMAT_WITH_CALENDAR, contents) => {
                 tagged::decode(contents).ok().filter(Self::is_plausible).ok_or_else(garbled)
             }
             (other, _) => Err(BackupError::OtherFormat(other)),

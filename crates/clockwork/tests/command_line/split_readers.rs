@@ -379,7 +379,7 @@ fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_s
     assert_eq!((feed.len(), archived(&archive).unwrap().1), (24, positions_through(Slot::NEVER, &feed)));
     harness.run("backup --to saved").exits(0);
     let refusal = old("backup --verify saved").output().unwrap();
-    assert!(String::from_utf8_lossy(&refusal.stderr).contains("release"), "{refusal:?}");
+    assert!(String::from_utf8_lossy(&refusal.stderr).contains("use the release that took it"), "{refusal:?}");
     assert_eq!(refusal.status.code(), Some(1));
 }
 
