@@ -195,6 +195,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |
 | [check-of-time](runs/check-of-time.md) | An independent test of slots and the calendar |
 | [peak-after-the-rules-of-0.5](runs/peak-after-the-rules-of-0.5.md) | What did the new rules of time and money cost at the peak? |
+| [check-of-the-continuous-backup](runs/check-of-the-continuous-backup.md) | An independent test of the continuous backup and of the migration |
 
 ## Old words and paths
 

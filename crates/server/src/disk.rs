@@ -207,6 +207,7 @@ fn work(life: Life, store: &Store<FileDisk>, warmer: &Warmer, disk_task: DiskTas
             }
             inbox.post(match result {
                 Ok(done) => Input::Disk(life, done, started.elapsed()),
+                Err(StoreError::FailedBefore) => return,
                 Err(error) => Input::MemberFailed(life, error.into()),
             });
         }

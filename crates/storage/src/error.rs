@@ -57,6 +57,9 @@ const NO_DAMAGE: &[Errno] = &[
 #[derive(Debug, thiserror::Error)]
 #[expect(missing_docs, reason = "each message says what its fields are")]
 pub enum StoreError {
+    /// Another job has reported the cause.
+    #[error("an earlier write to the feed has failed")]
+    FailedBefore,
     #[error("another process is using the data folder {folder}; stop it, or give this node its own folder")]
     Locked { folder: String },
     #[error(

@@ -2,7 +2,7 @@
 there is no other", and null is for "payments that never named a merchant"). New in 4488c548: the query before it, and that of 0.3, are right.
 
 Steps: a hold at HOTEL and an authorization at CAFE are declined, and the network approves both in our place. The hold is forced under its own ID,
-as gateways.md describes. The clearing file has only `account`, `hold` and `amount`, as clearing.md allows. BAR is the same case sent as an event.
+as gateways.md describes. The clearing file names no merchant, as clearing.md allows. BAR is the same case sent as an event.
 Expected: HOTEL, CAFE and BAR have taken their sales.
 Came: only BAR has. The other two are summed under null, with no error.
 Cause: the FILTER in `named` (docs/operating/archive.md) drops every plain request with `outcome <> 'ok'`, where it only ranks declined events last.
@@ -34,7 +34,7 @@ print([it["outcome"] for it in answers])
 if not CONTROL:
     c.ok("POST", "1/forced-holds", {"amount": str(amount)}, hotel)
 c.clear(
-    f"account,hold,amount\n1,{hotel},{amount}\n2,{cafe},{amount}\n3,{bar},{amount}\n"
+    f"account,life_cycle,step,reference,amount,currency\n1,{hotel},P01,71,{amount},978\n2,{cafe},P01,72,{amount},978\n3,{bar},P01,73,{amount},978\n"
 )
 c.cli("archive", "--until-now", check=True)
 rows = settlement(c.dir + "/archive")

@@ -18,6 +18,7 @@ mod retention;
 mod segment;
 mod segment_set;
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -66,6 +67,8 @@ pub(crate) struct Feed<D: Disk> {
     segment_set: Mutex<SegmentSet>,
     /// Taken before that by whoever needs both.
     tip: Mutex<Option<Tip<D::File>>>,
+    /// Whether a failed write has taken the tip with it. It changes under the tip's lock.
+    has_failed: AtomicBool,
     /// Taken first of all, by whoever stores or replaces closed segments. It has the last ended epoch by whose cut the
     /// files have been checked.
     mending: Mutex<Option<Epoch>>,
@@ -91,6 +94,7 @@ impl<D: Disk> Feed<D> {
             awaits_archiver: tuning.feed_awaits_archiver,
             segment_set: Mutex::new(segment_set),
             tip: Mutex::new(tip),
+            has_failed: AtomicBool::new(false),
             mending: Mutex::default(),
         })
     }
@@ -177,8 +181,12 @@ impl<D: Disk> Feed<D> {
         add: impl FnOnce(Tip<D::File>) -> Result<Tip<D::File>, StoreError>,
     ) -> Result<Slot, StoreError> {
         let mut guard = self.tip.lock().unwrap();
+        if self.has_failed.swap(true, Relaxed) {
+            return Err(StoreError::FailedBefore);
+        }
         let mut tip = add(guard.take().expect("recovery begins the feed"))?;
         tip.write()?;
+        self.has_failed.store(false, Relaxed);
         self.segment_set().insert(tip.segment);
         Ok(guard.insert(tip).segment.through)
     }

@@ -1,0 +1,15 @@
+# A job that followed a failed write of the feed panicked
+
+Severity: crash. Status: fixed. Date: 2027-01-10.
+
+**Who found it.** `power/failed_sync_of_the_feed_leaves_a_hole.py`, which could not set its stage in four runs of eight on a busy machine.
+
+**How it showed.** A node whose disk had filled ended with the panic "recovery begins the feed", and did not name the disk. On a spare it would have taken the other shards' witnesses along.
+
+**Cause.** A failed append drops the feed's open file. The next append was already queued, and ran before the core thread had heard of the failure.
+
+**Fix.** That job now ends without a word, as the first one's error is on its way.
+
+**Tests.** The same script.
+
+**Cost.** None.
