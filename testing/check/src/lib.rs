@@ -23,6 +23,7 @@ mod clock_fault;
 pub mod command;
 mod file;
 mod order;
+mod outages;
 mod outline;
 mod packed;
 mod partition;
@@ -37,6 +38,7 @@ use rayon::prelude::*;
 
 pub use clock_fault::ClockFault;
 pub use file::{HistoryError, HistoryFile};
+pub use outages::lag_from_outages;
 pub use outline::Outline;
 pub use packed::Packed;
 pub use record::{Class, Kind, Outcome, Position, Record};
