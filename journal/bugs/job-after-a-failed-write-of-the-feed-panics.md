@@ -8,7 +8,7 @@ Severity: crash. Status: fixed. Date: 2027-01-10.
 
 **Cause.** A failed append drops the feed's open file. The next append was already queued, and ran before the core thread had heard of the failure.
 
-**Fix.** That job now ends without a word, as the first one's error is on its way.
+**Fix.** That job now ends without a word, as the first one's error is on its way. So does a sync of the feed, which a reader of the fix found to succeed without the file.
 
 **Tests.** The same script.
 

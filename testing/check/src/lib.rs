@@ -38,7 +38,7 @@ use rayon::prelude::*;
 
 pub use clock_fault::ClockFault;
 pub use file::{HistoryError, HistoryFile};
-pub use outages::lag_from_outages;
+pub use outages::Outages;
 pub use outline::Outline;
 pub use packed::Packed;
 pub use record::{Class, Kind, Outcome, Position, Record};
@@ -63,6 +63,8 @@ pub struct Terms {
     pub ledger_time_error: Duration,
     /// How much further behind it may be for a moment, which delays expiries and midnights.
     pub ledger_time_lag: Duration,
+    /// When it may be behind for longer.
+    pub outages: Outages,
     /// How far ahead the wall clocks in the log may be, by which IDs are admitted too.
     pub wall_lead: Duration,
     /// How far the clocks of the machines that wrote the histories may be from each other.
@@ -79,6 +81,7 @@ impl Terms {
             retry_window: Duration::from_secs(120),
             ledger_time_error: Duration::from_secs(5),
             ledger_time_lag: Duration::ZERO,
+            outages: Outages::default(),
             wall_lead: Duration::ZERO,
             clock_error: Duration::ZERO,
         }

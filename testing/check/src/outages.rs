@@ -14,8 +14,45 @@ const SHORTEST_TICKS: u64 = 40;
 /// A request that has taken this long has waited for something.
 const WAITING_NS: u64 = 1_000_000_000;
 
-/// The sum of the outages of the shard that had most: a value for [`Terms::ledger_time_lag`](crate::Terms::ledger_time_lag).
-pub fn lag_from_outages(histories: &[&[Record]]) -> Duration {
+/// How long after half of an outage's length it may still show: answers come late, and others' outages may come between.
+const MARGIN_NS: u64 = 5_000_000_000;
+
+/// The times in which ledger time may be behind, each with by how much. They hold for every shard, as a child inherits its parent's.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Outages([Lag; 8]);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+struct Lag {
+    from_ns: u64,
+    until_ns: u64,
+    behind_ns: u64,
+}
+
+impl Outages {
+    /// Those that these histories show.
+    pub fn of(histories: &[&[Record]]) -> Self {
+        let (mut lags, mut last) = ([Lag::default(); 8], 0);
+        for (from_ns, end_ns) in silences_in(histories) {
+            last += usize::from(
+                from_ns > lags[last].until_ns && lags[last].until_ns > 0 && last + 1 < lags.len(),
+            );
+            let lag = &mut lags[last];
+            lag.from_ns = if lag.until_ns == 0 { from_ns } else { lag.from_ns };
+            lag.behind_ns += end_ns - from_ns;
+            lag.until_ns = end_ns + lag.behind_ns / 2 + MARGIN_NS;
+        }
+        Self(lags)
+    }
+
+    /// How far they may have left ledger time behind for a request that was under way in this time.
+    pub(crate) fn lag(&self, sent_ns: u64, answered_ns: u64) -> Duration {
+        let covering = self.0.iter().filter(|it| it.from_ns <= answered_ns && sent_ns <= it.until_ns);
+        Duration::from_nanos(covering.map(|it| it.behind_ns).max().unwrap_or(0))
+    }
+}
+
+/// The start and the end of each, in order. Those of several shards that overlap count as one.
+fn silences_in(histories: &[&[Record]]) -> Vec<(u64, u64)> {
     let (mut decided, mut waiting) = (BTreeMap::<u64, BTreeSet<u64>>::new(), BTreeSet::new());
     for record in histories.iter().copied().flatten() {
         let is_decided = record.class() == Class::Decided;
@@ -26,13 +63,19 @@ pub fn lag_from_outages(histories: &[&[Record]]) -> Duration {
             waiting.insert(record.sent_ns.midpoint(record.answered_ns) / TICK_NS);
         }
     }
-    let outages_in = |ticks: &BTreeSet<u64>| -> u64 {
-        let silences =
-            ticks.iter().zip(ticks.iter().skip(1)).filter(|&(from, until)| until - from > SHORTEST_TICKS);
-        let outages = silences.filter(|&(from, until)| waiting.range(from + 1..*until).next().is_some());
-        outages.map(|(from, until)| until - from).sum()
+    let steps = decided.values().flat_map(|ticks| ticks.iter().copied().zip(ticks.iter().copied().skip(1)));
+    let is_outage = |&(from, until): &(u64, u64)| {
+        until - from > SHORTEST_TICKS && waiting.range(from + 1..until).next().is_some()
     };
-    Duration::from_nanos(TICK_NS * decided.values().map(outages_in).max().unwrap_or(0))
+    let mut silences =
+        Vec::from_iter(steps.filter(is_outage).map(|(from, until)| (from * TICK_NS, until * TICK_NS)));
+    silences.sort_unstable();
+    silences.dedup_by(|later, earlier| {
+        let overlaps = later.0 < earlier.1;
+        earlier.1 = if overlaps { earlier.1.max(later.1) } else { earlier.1 };
+        overlaps
+    });
+    silences
 }
 
 #[cfg(test)]
@@ -47,9 +90,11 @@ mod tests {
                 let at = second * 1_000_000_000;
                 Record { sent_ns: at, answered_ns: at, outcome: Outcome(outcome), ..Record::default() }
             };
-            lag_from_outages(&[&Vec::from_iter(answers.iter().map(record))]).as_secs()
+            let outages = Outages::of(&[&Vec::from_iter(answers.iter().map(record))]);
+            [0, 10, 26, 28]
+                .map(|second| outages.lag(second * 1_000_000_000, second * 1_000_000_000).as_secs())
         };
-        assert_eq!(lag(&[(1, 1), (3, 0), (9, 1), (12, 64), (15, 1)]), 14);
-        assert_eq!([lag(&[(1, 1), (9, 1)]), lag(&[(1, 1), (2, 0), (4, 1)])], [0, 0]);
+        assert_eq!(lag(&[(1, 1), (3, 0), (9, 1), (12, 64), (15, 1)]), [0, 14, 14, 0]);
+        assert_eq!([lag(&[(1, 1), (9, 1)]), lag(&[(1, 1), (2, 0), (4, 1)])], [[0; 4]; 2]);
     }
 }

@@ -213,7 +213,12 @@ impl<D: Disk> Feed<D> {
 
     /// Makes all that was appended durable.
     pub fn sync(&self, folder: &Folder<D>) -> Result<(), StoreError> {
-        self.tip.lock().unwrap().as_mut().map_or(Ok(()), Tip::sync)?;
+        match self.tip.lock().unwrap().as_mut() {
+            Some(tip) => tip.sync()?,
+            // What went with the tip was never synced, so no checkpoint may pass it.
+            None if self.has_failed.load(Relaxed) => return Err(StoreError::FailedBefore),
+            None => {}
+        }
         folder.sync_directory(FEED)
     }
 

@@ -72,7 +72,9 @@ impl<'a> Cards<'a> {
     /// Returns the other answers that the rules allow.
     fn keep_books_that_give(&mut self, step: &Step) -> Vec<Expected> {
         let (record, error) = (step.placed.record, self.terms.ledger_time_error + self.terms.clock_error);
-        let behind = error + self.terms.ledger_time_lag;
+        let behind = error
+            + self.terms.ledger_time_lag
+            + self.terms.outages.lag(step.placed.sent_ns, step.placed.answered_ns);
         let earliest = (step.placed.sent_ns / 1_000_000).saturating_sub(behind.as_millis() as u64 + 1);
         let latest = step.placed.answered_ns / 1_000_000 + error.as_millis() as u64 + 1;
         let got = Expected { outcome: record.outcome, balance: record.balance.into(), moved: record.moved };

@@ -199,9 +199,8 @@ impl Harness {
         let files = self.history_files()?;
         let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
 
-        let ledger_time_lag = check::lag_from_outages(&histories);
-        let terms =
-            Terms { retry_window: self.retry_window(), ledger_time_lag, ..self.workload.accounts.terms() };
+        let outages = check::Outages::of(&histories);
+        let terms = Terms { retry_window: self.retry_window(), outages, ..self.workload.accounts.terms() };
 
         let skew_bound = Duration::from_micros(self.cluster().tuning.skew_bound_micros.into());
         let faults = self.clock_errors.beyond(skew_bound);
