@@ -1,6 +1,6 @@
 # Two failures of the simulator that were long untraced
 
-Severity: stall. Status: open. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** The simulator, with seeds 9100226 and 54170049 at 15e03a38.
 
@@ -17,3 +17,5 @@ The clocks had been right for those first milliseconds, but nobody counts time b
 **Tests.** The scenario `rule-5-cluster-starts-with-old-clocks` is expected to fail.
 
 **Cost.** None.
+
+On 2027-01-10 [slots stopped telling the date](../decisions/slots-and-the-calendar.md), so nobody denies a correction any more, and that scenario passes. The two seeds cannot be replayed, as the random streams have changed.

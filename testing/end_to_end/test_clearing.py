@@ -483,7 +483,7 @@ def test_the_settlement_query_gives_each_merchant_what_stands_also_across_days(t
     day = f"CASE WHEN slot <= {midnight} THEN '2026-12-31' ELSE '2027-01-01' END::DATE"
     (tmp_path / "days").mkdir()
     (tmp_path / "days/_coverage.json").symlink_to(tmp_path / "archive/_coverage.json")
-    duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date, if(kind = 'reverse', NULL, hold) AS hold) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
+    duckdb.sql(f"COPY (SELECT * REPLACE ({day} AS date, {day}::TIMESTAMPTZ + INTERVAL 12 HOUR AS time, if(kind = 'reverse', NULL, hold) AS hold) FROM {published}) TO '{tmp_path}/days/changes' (FORMAT parquet, PARTITION_BY date)")
     for file in tmp_path.glob("days/changes/*/*"):
         (folder := tmp_path / "days/_digests" / file.parent.name).mkdir(parents=True, exist_ok=True)
         (folder / f"{file.name}.{hashlib.sha256(file.read_bytes()).hexdigest()}").touch()
