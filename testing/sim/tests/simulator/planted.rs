@@ -29,7 +29,8 @@ fn demand_caught_among(mut runs: impl Iterator<Item = Run>, bug: Bug, checks: &[
         Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
     });
     plant(None);
-    let (run, failure) = caught.unwrap_or_else(|| panic!("{bug:?} got past {checks:?} in every seed"));
+    let (run, failure) =
+        caught.unwrap_or_else(|| panic!("{bug:?} got past {checks:?} in {MOST_SEEDS} seeds"));
     println!("{bug:?} was caught by seed {}: {failure}", run.seed);
     assert_eq!(run.run(Trace::Off).failure, None, "it fails without the bug too; replay: {run}");
 }
@@ -109,8 +110,8 @@ fn rule_v1_trusting_a_voter_that_has_restarted_is_caught() {
 
 #[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
-    // Few runs retry an ID that was forgotten. Seed 596 does, and the search takes minutes to reach it.
-    let runs = [596].into_iter().chain(0..3 * MOST_SEEDS).map(|seed| Run::plain(seed, Profile::Storm));
+    // Few runs show this bug, and the first seeds do not, so the search begins at the other end.
+    let runs = (0..MOST_SEEDS).rev().map(|seed| Run::plain(seed, Profile::Storm));
     demand_caught_among(runs, Bug::ForgetWithoutHorizon, &[Check::History]);
 }
 
