@@ -29,7 +29,10 @@ def new_key(offset_seconds=0):
 
 
 def new_card_number():
-    return str(4 * 10**15 + secrets.randbelow(10**15))
+    """Its check digit is wrong, as it may serve as an account's number, and a file's account must not have the form of a card's."""
+    stem = str(4 * 10**14 + secrets.randbelow(10**14))
+    weighed = sum(sum(divmod(int(digit) * (2 - place % 2), 10)) for place, digit in enumerate(stem))
+    return stem + str((1 + secrets.randbelow(9) - weighed) % 10)
 
 
 def page(edge, path):
