@@ -172,7 +172,7 @@ impl Applier {
         }
         let piece = match self.ledger.poll_snapshot() {
             SnapshotStep::Damaged(damage) => panic!("{damage}"),
-SnapshotStep::Working => return,
+            SnapshotStep::Working => return,
             SnapshotStep::Part(part) => Piece::Part(part),
             SnapshotStep::Done(image) => {
                 Piece::End(Box::new(image), self.snapshot.take().expect("it was running"))
