@@ -13,3 +13,4 @@ An hour later, with every clock right, 107 of 166 new payments in those 30 s wer
 **Fix.** None was tried. Refusing requests during the gap instead would stop a busy shard after every long outage. An archive that has the whole leap knows which IDs were used, so late requests could be decided in a hole.
 
 **Test.** `time/gateways_that_share_a_leap_stop_payments_later.py` is expected to fail.
+It is outside CI, as three runs of seven could not set their stage: a credit that reads the gap was not decided. In the one run that said where, the clocks had just been stepped to 20 s before the time of the leap. So the refusals may begin earlier than the leap did. That was not traced.
