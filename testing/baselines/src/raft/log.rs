@@ -259,7 +259,7 @@ impl Writer {
             rules: RulesVersion::CURRENT,
             epoch: Epoch(0),
             point,
-            time: UnixTime(0),
+            slot_time: UnixTime(0),
             body: body.into(),
         });
     }

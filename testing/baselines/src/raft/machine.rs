@@ -146,7 +146,7 @@ impl Applier {
                 let point = point_of(Some(entry.log_id));
                 bytes = body.len();
                 self.ledger.apply(
-                    &Entry { epoch: Epoch(0), point, time, rules: RulesVersion::CURRENT, body },
+                    &Entry { epoch: Epoch(0), point, slot_time: time, rules: RulesVersion::CURRENT, body },
                     |sequencer, results| {
                         if responder.is_some() {
                             decided.push(Decided {
