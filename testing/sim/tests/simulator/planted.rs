@@ -110,8 +110,8 @@ fn rule_v1_trusting_a_voter_that_has_restarted_is_caught() {
 
 #[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
-    // Few runs show this bug, and the first seeds do not, so the search begins at the other end.
-    let runs = (0..MOST_SEEDS).rev().map(|seed| Run::plain(seed, Profile::Storm));
+    // With this bug many runs never end, so the search begins at a seed that does.
+    let runs = (596..MOST_SEEDS).chain(0..596).map(|seed| Run::plain(seed, Profile::Storm));
     demand_caught_among(runs, Bug::ForgetWithoutHorizon, &[Check::History]);
 }
 
