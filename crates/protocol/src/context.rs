@@ -9,9 +9,7 @@ use types::{
     Configuration, Digest, Grid, Incarnation, MemberId, Moment, NodeId, ReplicaId, ReplicaSet, ShardId,
 };
 
-use crate::{
-    Action, CallId, Config, Counters, Event, Fatal, Names, Now, PeerRequest, Timing, TransferRequest,
-};
+use crate::{Action, CallId, Config, CopyRequest, Counters, Event, Fatal, Names, Now, PeerRequest, Timing};
 
 pub struct Context {
     pub config: Config,
@@ -225,7 +223,7 @@ impl Context {
             && !Bug::OnlyLogsHang.is_planted()
     }
 
-    pub fn call(&mut self, to: ReplicaId, request: TransferRequest) -> CallId {
+    pub fn call(&mut self, to: ReplicaId, request: CopyRequest) -> CallId {
         self.calls_made += 1;
         let call = CallId(self.calls_made);
         let request = PeerRequest { shard: self.shard(), from: self.me(), to, request };

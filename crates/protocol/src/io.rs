@@ -77,7 +77,7 @@ pub enum Action {
         /// As given to `handle_call`.
         call: CallId,
         /// What to send back.
-        reply: TransferReply,
+        reply: CopyReply,
     },
     /// Free this, where the time that it takes delays no slot.
     Discard(Box<Ledger>),
@@ -103,12 +103,12 @@ pub struct PeerRequest {
     /// Who is asked.
     pub to: ReplicaId,
     /// What is wanted.
-    pub request: TransferRequest,
+    pub request: CopyRequest,
 }
 
 /// What a joiner asks of its source.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum TransferRequest {
+pub enum CopyRequest {
     /// The latest checkpoint's list of parts. The source keeps the parts, and the log behind them.
     Checkpoint,
     /// One part of it.
@@ -166,7 +166,7 @@ pub enum BackupReadRequest {
 
 /// What a source sends back.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum TransferReply {
+pub enum CopyReply {
     /// The latest checkpoint.
     Checkpoint(Arc<Checkpoint>),
     /// The part's bytes.

@@ -10,7 +10,7 @@
 //! | --- | --- |
 //! | A request | `transport/session`, `node/routers`, `ordering/sequencer`, `ordering/open`, `transport/link`, `ordering/merge`, `ordering/replica` |
 //! | A failover | `membership/peers`, `membership/failure_detector`, `membership/reconfiguration`, `node/membership`, [`plan`], [`trim`] |
-//! | A node that comes back | `node/transfers`, `recovery/join`, `recovery/checkpoints` |
+//! | A node that comes back | `node/copies`, `recovery/join`, `recovery/checkpoints` |
 //! | A witness | `node/standby`, `ordering/witness`, `membership/retirement`, [`keep`] |
 //! | A replica that is slow, or lost | `membership/slowness`, `membership/absence`, `membership/replacement` |
 //! | A node or a replica that leaves | `node/drain`, `node/replicas` |
@@ -41,9 +41,7 @@ mod witness_pace;
 pub use event::{
     Cause, Contradictor, Disagreement, Drain, DrainBlocker, Event, Fatal, Names, Reason, Stuck, Unhealthy,
 };
-pub use io::{
-    Action, BackupReadRequest, CallId, Config, LogRange, Now, PeerRequest, TransferReply, TransferRequest,
-};
+pub use io::{Action, BackupReadRequest, CallId, Config, CopyReply, CopyRequest, LogRange, Now, PeerRequest};
 pub use membership::peers::Heard;
 pub use membership::split::{SplitOrder, SplitRefusal};
 pub use membership::{change, keep, lease, plan, recover, trim};

@@ -13,7 +13,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use protocol::{Action, CallId, Config, Node, Now, PeerRequest, TransferReply, TransferRequest, Workload};
+use protocol::{Action, CallId, Config, CopyReply, CopyRequest, Node, Now, PeerRequest, Workload};
 use types::planted::Bug;
 use types::{Digest, Epoch, Grid, MemberId, Moment, NodeId, ShardId, ShardSet};
 
@@ -325,9 +325,9 @@ impl Members {
             Some(node) => node.handle_call(now, from, call, request),
             None => {
                 // A witness that has a folder is started with the process, so this one has saved nothing.
-                let has_nothing = matches!(request.request, TransferRequest::PastEntries { .. })
+                let has_nothing = matches!(request.request, CopyRequest::PastEntries { .. })
                     && !self.failed.contains_key(&member);
-                let reply = if has_nothing { TransferReply::Gone } else { TransferReply::NotNow };
+                let reply = if has_nothing { CopyReply::Gone } else { CopyReply::NotNow };
                 self.refusals.push_back((member, Action::Reply { call, reply }));
             }
         }

@@ -14,7 +14,7 @@ use config::Cluster;
 use crossbeam_channel::Receiver;
 use net::host::Priority;
 use net::{Link, Server, Service, Terms};
-use protocol::{BackupReadRequest, CallId, PeerRequest, TransferReply};
+use protocol::{BackupReadRequest, CallId, CopyReply, PeerRequest};
 use serde::{Deserialize, Serialize};
 use tls::{Credentials, Role, Session};
 use types::{ArbiterReply, ArbiterRequest, Grid, NodeId, ShardId};
@@ -61,7 +61,8 @@ pub enum PeerCall {
     /// To send and receive frames under this session's keys.
     FrameKeys,
     /// For state or slots, which only a member of the same shard may have.
-    Transfer(PeerRequest),
+    #[serde(rename = "Transfer")]
+    Copy(PeerRequest),
     /// For state or committed slots, which only a backup may ask for in this way.
     BackupRead(ShardId, BackupReadRequest),
     /// To note how far a continuous backup has got. Release 0.4 hangs up on it.
@@ -74,7 +75,8 @@ pub enum PeerReply {
     /// The keys are in use, or the news is noted.
     Done,
     /// What the protocol replies.
-    Transfer(TransferReply),
+    #[serde(rename = "Transfer")]
+    Copy(CopyReply),
 }
 
 pub(crate) struct Outgoing {
@@ -191,10 +193,10 @@ fn call_source(
     link: &mut Link<TransferPort>,
     request: PeerRequest,
     on_bytes: &mut dyn FnMut() -> bool,
-) -> Option<TransferReply> {
-    let reply = link.call_watching(&PeerCall::Transfer(request), on_bytes);
+) -> Option<CopyReply> {
+    let reply = link.call_watching(&PeerCall::Copy(request), on_bytes);
     match reply.inspect_err(|error| tracing::debug!("a call to node {} failed: {error}", source.0)).ok()? {
-        PeerReply::Transfer(reply) => Some(reply),
+        PeerReply::Copy(reply) => Some(reply),
         PeerReply::Done => None,
     }
 }
@@ -229,16 +231,14 @@ fn answer(
     let peer = caller.as_node(grid).filter(|&peer| peer != me);
     match call {
         PeerCall::FrameKeys => keys.accept(peer?, session).map(|()| PeerReply::Done),
-        PeerCall::Transfer(request) => {
+        PeerCall::Copy(request) => {
             let may_serve = |_: &NodeId| !me.is_router() && caller.may_serve(grid, request.shard);
             let replica = peer.filter(may_serve)?;
-            inbox
-                .ask(CALL_TIMEOUT, |responder| Input::Call(replica, request, responder))
-                .map(PeerReply::Transfer)
+            inbox.ask(CALL_TIMEOUT, |responder| Input::Call(replica, request, responder)).map(PeerReply::Copy)
         }
         PeerCall::BackupRead(shard, request) if caller.role() == Role::Backup && !me.is_router() => inbox
             .ask(CALL_TIMEOUT, |responder| Input::BackupRead(shard, request, responder))
-            .map(PeerReply::Transfer),
+            .map(PeerReply::Copy),
         PeerCall::BackupReached(latest) if caller.role() == Role::Backup => {
             backups::note(latest);
             Some(PeerReply::Done)

@@ -7,7 +7,7 @@ use std::time::Duration;
 use crossbeam_channel::{Receiver, Sender, bounded};
 use net::Wakeup;
 use protocol::recover::{Consent, Testimonies};
-use protocol::{BackupReadRequest, CallId, DrainBlocker, FeedService, PeerRequest, TransferReply};
+use protocol::{BackupReadRequest, CallId, CopyReply, DrainBlocker, FeedService, PeerRequest};
 use storage::Done;
 use tls::{Decryptor, Encryptor};
 use types::fault_injection::Faults;
@@ -32,9 +32,9 @@ pub(crate) enum Input {
     MemberFailed(Life, NodeError),
     Arbiter(Life, ArbiterReply),
     /// A peer's call. The caller is hung up on if the responder is dropped.
-    Call(NodeId, PeerRequest, Responder<TransferReply>),
+    Call(NodeId, PeerRequest, Responder<CopyReply>),
     /// A backup's call, likewise.
-    BackupRead(ShardId, BackupReadRequest, Responder<TransferReply>),
+    BackupRead(ShardId, BackupReadRequest, Responder<CopyReply>),
     /// More of the reply to a member's call has come.
     ReplyProgress(Life, CallId),
     /// How a member's call to a peer ended.
@@ -42,7 +42,7 @@ pub(crate) enum Input {
         life: Life,
         source: NodeId,
         call: CallId,
-        reply: Option<TransferReply>,
+        reply: Option<CopyReply>,
     },
     /// What the cluster file says now.
     Grid(Grid),

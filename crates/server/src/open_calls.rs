@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{CallId, TransferReply};
+use protocol::{CallId, CopyReply};
 use types::MemberId;
 
 use crate::inbox::Responder;
@@ -16,28 +16,24 @@ const MOST_OPEN_FOR_A_BACKUP: usize = MOST_OPEN / 2;
 
 #[derive(Default)]
 pub(crate) struct OpenCalls {
-    responders: BTreeMap<CallId, (MemberId, Responder<TransferReply>)>,
+    responders: BTreeMap<CallId, (MemberId, Responder<CopyReply>)>,
     ever_opened: u64,
 }
 
 impl OpenCalls {
-    pub(crate) fn open_for_peer(
-        &mut self,
-        to: MemberId,
-        responder: Responder<TransferReply>,
-    ) -> Option<CallId> {
+    pub(crate) fn open_for_peer(&mut self, to: MemberId, responder: Responder<CopyReply>) -> Option<CallId> {
         self.open_below(MOST_OPEN, to, responder)
     }
 
     pub(crate) fn open_for_backup(
         &mut self,
         to: MemberId,
-        responder: Responder<TransferReply>,
+        responder: Responder<CopyReply>,
     ) -> Option<CallId> {
         self.open_below(MOST_OPEN_FOR_A_BACKUP, to, responder)
     }
 
-    pub(crate) fn reply(&mut self, call: CallId, reply: TransferReply) {
+    pub(crate) fn reply(&mut self, call: CallId, reply: CopyReply) {
         self.responders.remove(&call).expect("the protocol replies once to each call").1.respond(reply);
     }
 
@@ -46,12 +42,7 @@ impl OpenCalls {
         self.responders.retain(|_, (to, _)| *to != member);
     }
 
-    fn open_below(
-        &mut self,
-        limit: usize,
-        to: MemberId,
-        responder: Responder<TransferReply>,
-    ) -> Option<CallId> {
+    fn open_below(&mut self, limit: usize, to: MemberId, responder: Responder<CopyReply>) -> Option<CallId> {
         (self.responders.len() < limit).then(|| {
             self.ever_opened += 1;
             self.responders.insert(CallId(self.ever_opened), (to, responder));
@@ -73,7 +64,7 @@ mod tests {
         let backup_reads: Vec<_> = iter::from_fn(|| calls.open_for_backup(to, Responder::new().0)).collect();
         let peers = iter::from_fn(|| calls.open_for_peer(to, Responder::new().0)).count();
         assert_eq!([backup_reads.len(), peers], [MOST_OPEN / 2; 2]);
-        calls.reply(backup_reads[0], TransferReply::NotNow);
+        calls.reply(backup_reads[0], CopyReply::NotNow);
         assert!(calls.open_for_peer(to, Responder::new().0).is_some());
     }
 }

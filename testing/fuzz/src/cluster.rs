@@ -3,7 +3,7 @@
 //! Everything else is instant and reliable. Bad timing is the simulator's subject; bad bytes are this one's.
 
 use ledger::Memory;
-use protocol::{Action, BackupReadRequest, CallId, Config, Node, Now, PeerRequest, TransferReply};
+use protocol::{Action, BackupReadRequest, CallId, Config, CopyReply, Node, Now, PeerRequest};
 use storage::{Identity, MemoryDisk, Store};
 use types::feed::{Call, Reply};
 use types::{
@@ -260,11 +260,11 @@ impl Cluster {
         self.calls.insert(routed, (from, call));
         match (self.node(to), request) {
             (Some(source), Some(request)) => source.handle_call(now, from, routed, request),
-            _ => self.reply(routed, TransferReply::NotNow),
+            _ => self.reply(routed, CopyReply::NotNow),
         }
     }
 
-    fn reply(&mut self, routed: CallId, reply: TransferReply) {
+    fn reply(&mut self, routed: CallId, reply: CopyReply) {
         let reply = match self.edits_for(Channel::Transfer) {
             Some(edits) => edited_message(&reply, &edits).map(|forged| with_digests(forged, &reply)),
             None => Some(reply),
@@ -305,8 +305,8 @@ impl Cluster {
 }
 
 /// Puts right the digests of a forged range's entries after the first, and of the end that it claims.
-fn with_digests(mut forged: TransferReply, honest: &TransferReply) -> TransferReply {
-    if let (TransferReply::Entries(log_range), TransferReply::Entries(honest)) = (&mut forged, honest)
+fn with_digests(mut forged: CopyReply, honest: &CopyReply) -> CopyReply {
+    if let (CopyReply::Entries(log_range), CopyReply::Entries(honest)) = (&mut forged, honest)
         && let Some((first, later)) = log_range.entries.split_first_mut()
     {
         let mut end = first.point;

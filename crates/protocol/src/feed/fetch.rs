@@ -5,7 +5,7 @@ use types::feed::Block;
 use types::{Moment, ReplicaId};
 
 use crate::context::Context;
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest};
 
 /// How a fetch has ended.
 pub enum Fetched {
@@ -25,7 +25,7 @@ pub struct Fetch {
 }
 
 impl Fetch {
-    pub fn new(cx: &mut Context, source: ReplicaId, request: TransferRequest) -> Self {
+    pub fn new(cx: &mut Context, source: ReplicaId, request: CopyRequest) -> Self {
         Self { source, call: cx.call(source, request), made: cx.awake, pieces: Vec::new() }
     }
 
@@ -44,14 +44,14 @@ impl Fetch {
         &mut self,
         cx: &mut Context,
         call: CallId,
-        reply: Option<&TransferReply>,
+        reply: Option<&CopyReply>,
     ) -> Option<Fetched> {
         let piece = match reply {
             _ if call != self.call => return None,
-            Some(TransferReply::Part(piece)) => piece,
-            Some(TransferReply::Gone) if self.pieces.is_empty() => return Some(Fetched::Gone),
+            Some(CopyReply::Part(piece)) => piece,
+            Some(CopyReply::Gone) if self.pieces.is_empty() => return Some(Fetched::Gone),
             // A damaged length can make any file look unfinished.
-            Some(TransferReply::Gone) => &Bytes::new(),
+            Some(CopyReply::Gone) => &Bytes::new(),
             _ => return Some(Fetched::Failed),
         };
         if self.pieces.is_empty() && Block::unfinished(piece).is_none() {
@@ -61,7 +61,7 @@ impl Fetch {
         let Some(after) = Block::unfinished(&self.pieces).filter(|_| !piece.is_empty()) else {
             return Some(Fetched::Blocks(std::mem::take(&mut self.pieces).into()));
         };
-        let request = TransferRequest::FeedOn { after, offset: self.pieces.len() as u64 };
+        let request = CopyRequest::FeedOn { after, offset: self.pieces.len() as u64 };
         (self.call, self.made) = (cx.call(self.source, request), cx.awake);
         None
     }
@@ -80,13 +80,12 @@ mod tests {
         let length = block.len() as u32 - 12;
         block[..4].copy_from_slice(&length.to_le_bytes());
         let mut cx = Context::example();
-        let mut fetch = Fetch::new(&mut cx, ReplicaId(1), TransferRequest::Feed(Slot(1)));
+        let mut fetch = Fetch::new(&mut cx, ReplicaId(1), CopyRequest::Feed(Slot(1)));
         let fetched = loop {
             let Some(Action::Call { call, request, .. }) = cx.actions.pop_front() else { panic!("it asks") };
-            let offset =
-                if let TransferRequest::FeedOn { offset, .. } = request.request { offset } else { 0 };
+            let offset = if let CopyRequest::FeedOn { offset, .. } = request.request { offset } else { 0 };
             let piece = block.chunks(Block::PIECE_BYTES).nth(offset as usize / Block::PIECE_BYTES).unwrap();
-            let reply = TransferReply::Part(Bytes::copy_from_slice(piece));
+            let reply = CopyReply::Part(Bytes::copy_from_slice(piece));
             if let Some(fetched) = fetch.handle_reply(&mut cx, call, Some(&reply)) {
                 break fetched;
             }

@@ -16,7 +16,7 @@ use super::race::{Race, Winner};
 use super::survey::Survey;
 use super::{BETWEEN_SEARCHES, repair_bytes_per_s};
 use crate::context::{Context, Pace};
-use crate::{CallId, Event, TransferReply};
+use crate::{CallId, CopyReply, Event};
 
 /// A joiner does without a replica whose calls fail in so many rounds in a row that gain nothing, or one such would keep it out for ever.
 const MOST_FAILED_ROUNDS: u8 = 5;
@@ -224,7 +224,7 @@ impl Gaps {
         }
     }
 
-    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&TransferReply>) {
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<&CopyReply>) {
         match &mut self.step {
             Step::Surveying(survey) => survey.handle_reply(call, reply),
             Step::Fetching(race) => match race.handle_reply(cx, call, reply, &mut self.winner) {
@@ -270,18 +270,14 @@ impl Gaps {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::{Action, TransferRequest};
+    use crate::{Action, CopyRequest};
 
     fn with_run(after: u64, through: u64) -> Ranges {
         Ranges { runs: vec![Run { after: Slot(after), through: Slot(through) }], ..Ranges::default() }
     }
 
     /// Plays one round of a joiner that lacks the entries up to slot 100.
-    fn play_round(
-        cx: &mut Context,
-        gaps: &mut Gaps,
-        reply: impl Fn(&TransferRequest) -> Option<TransferReply>,
-    ) {
+    fn play_round(cx: &mut Context, gaps: &mut Gaps, reply: impl Fn(&CopyRequest) -> Option<CopyReply>) {
         let (source, gone) = (ReplicaSet::only(ReplicaId(1)), ReplicaSet::EMPTY);
         let holders =
             Holders { epoch: Epoch(1), heard: Some(source), gone, possible: source, is_hurried: true };
@@ -318,9 +314,9 @@ mod tests {
     fn a_joiner_asks_again_after_a_broken_call_but_not_for_ever() {
         for answers_survey in [false, true] {
             let (mut cx, mut gaps) = (Context::example(), Gaps::new(Slot(0)));
-            let reply = |request: &TransferRequest| {
-                let is_answered = answers_survey && matches!(request, TransferRequest::FeedRanges(_));
-                is_answered.then(|| TransferReply::FeedRanges(with_run(0, 200)))
+            let reply = |request: &CopyRequest| {
+                let is_answered = answers_survey && matches!(request, CopyRequest::FeedRanges(_));
+                is_answered.then(|| CopyReply::FeedRanges(with_run(0, 200)))
             };
             for _ in 0..MOST_FAILED_ROUNDS {
                 assert!(!gaps.has_fetched_after(Slot(50)));
@@ -374,7 +370,7 @@ mod tests {
             for &(call, due, brings_file) in calls.iter().filter(|&&(_, due, _)| due >= second) {
                 cx.note_reply_progress(call);
                 if due == second {
-                    let file = Option::filter(Some(TransferReply::Part(Bytes::new())), |_| brings_file);
+                    let file = Option::filter(Some(CopyReply::Part(Bytes::new())), |_| brings_file);
                     gaps.handle_reply(&mut cx, call, file.as_ref());
                 }
             }

@@ -10,7 +10,7 @@ use types::{Configuration, Epoch, ReplicaId, ReplicaSet};
 
 use super::survey::Survey;
 use crate::context::{Context, Pace};
-use crate::{CallId, TransferReply};
+use crate::{CallId, CopyReply};
 
 /// Tells its look at its own files from those that are made for other replicas.
 pub const HANDOVER_READER: u64 = u64::MAX;
@@ -85,7 +85,7 @@ impl Handover {
         self.step = Step::Listed(own);
     }
 
-    pub fn handle_reply(&mut self, call: CallId, reply: Option<&TransferReply>) {
+    pub fn handle_reply(&mut self, call: CallId, reply: Option<&CopyReply>) {
         if let Step::Surveying(_, survey) = &mut self.step {
             survey.handle_reply(call, reply);
         }

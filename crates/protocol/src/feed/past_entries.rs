@@ -8,7 +8,7 @@ use types::{Configuration, Entry, Epoch, Moment, Point, ReplicaId, ReplicaSet, S
 
 use crate::context::{Context, Pace};
 use crate::membership::trim::{Mark, still_counts};
-use crate::{CallId, LogRange, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest, LogRange};
 
 /// Whom a replica may ask, and under which configuration.
 #[derive(Clone, Copy)]
@@ -55,7 +55,7 @@ impl PastEntries {
     }
 
     fn ask(&mut self, cx: &mut Context, Witnesses { nodes, configuration }: Witnesses) {
-        let request = TransferRequest::PastEntries { epoch: configuration.epoch, after: self.has.slot };
+        let request = CopyRequest::PastEntries { epoch: configuration.epoch, after: self.has.slot };
         // A call to a machine that was down may never end.
         let recent =
             self.calls.iter().filter(|&(&call, &(_, made))| cx.silence_of(call, made) < cx.timing.hung);
@@ -86,14 +86,14 @@ impl PastEntries {
     }
 
     /// Takes the reply to any call.
-    pub fn handle_reply(&mut self, call: CallId, reply: Option<&TransferReply>) {
+    pub fn handle_reply(&mut self, call: CallId, reply: Option<&CopyReply>) {
         let Some((witness, _)) = self.calls.remove(&call) else { return };
         let entries = match reply {
-            Some(TransferReply::Entries(LogRange { entries, committed, .. })) => {
+            Some(CopyReply::Entries(LogRange { entries, committed, .. })) => {
                 &entries[..entries.partition_point(|entry| entry.point.slot <= *committed)]
             }
-            Some(TransferReply::Committed { entries, .. }) => entries,
-            Some(TransferReply::Gone) => return self.lacking = self.lacking.with(witness),
+            Some(CopyReply::Committed { entries, .. }) => entries,
+            Some(CopyReply::Gone) => return self.lacking = self.lacking.with(witness),
             _ => return,
         };
         self.arrived.get_or_insert_with(|| (witness, entries.to_vec()));

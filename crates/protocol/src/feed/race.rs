@@ -9,7 +9,7 @@ use types::{Moment, ReplicaId, ReplicaSet, Slot};
 
 use super::fetch::{Fetch, Fetched};
 use crate::context::Context;
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest};
 
 /// The source that was the first of several to bring a file.
 #[derive(Clone, Copy)]
@@ -46,7 +46,7 @@ impl Race {
     }
 
     fn ask(&mut self, cx: &mut Context, source: ReplicaId) {
-        self.fetches.push((Fetch::new(cx, source, TransferRequest::Feed(self.slot)), cx.awake));
+        self.fetches.push((Fetch::new(cx, source, CopyRequest::Feed(self.slot)), cx.awake));
     }
 
     /// Whether every call has failed or has long stood still.
@@ -68,7 +68,7 @@ impl Race {
         &mut self,
         cx: &mut Context,
         call: CallId,
-        reply: Option<&TransferReply>,
+        reply: Option<&CopyReply>,
         winner: &mut Option<Winner>,
     ) -> Option<(ReplicaId, Fetched)> {
         let mut fetches = self.fetches.iter_mut().enumerate();

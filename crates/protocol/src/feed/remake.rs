@@ -6,7 +6,7 @@ use types::{Moment, ReplicaSet};
 use super::BETWEEN_SEARCHES;
 use super::past_entries::{PastEntries, Witnesses};
 use crate::context::{Context, Pace};
-use crate::{CallId, Event, TransferReply};
+use crate::{CallId, CopyReply, Event};
 
 #[derive(Default)]
 pub struct Remaking {
@@ -69,7 +69,7 @@ impl Remaking {
         }
     }
 
-    pub fn handle_reply(&mut self, call: CallId, reply: Option<&TransferReply>) {
+    pub fn handle_reply(&mut self, call: CallId, reply: Option<&CopyReply>) {
         self.left.iter_mut().for_each(|(_, past)| past.handle_reply(call, reply));
     }
 

@@ -8,7 +8,7 @@ use types::{Entry, ReplicaSet, Slot};
 use super::past_entries::{PastEntries, Witnesses};
 use crate::context::Context;
 use crate::ordering::shard_log::ShardLog;
-use crate::{CallId, TransferReply};
+use crate::{CallId, CopyReply};
 
 #[derive(Default)]
 pub struct Replay {
@@ -36,7 +36,7 @@ impl Replay {
         }
     }
 
-    pub fn handle_reply(&mut self, call: CallId, reply: Option<&TransferReply>) {
+    pub fn handle_reply(&mut self, call: CallId, reply: Option<&CopyReply>) {
         self.past.handle_reply(call, reply);
     }
 }

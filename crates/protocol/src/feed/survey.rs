@@ -6,7 +6,7 @@ use types::feed::Ranges;
 use types::{Epoch, Moment, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest};
 
 pub struct Survey {
     calls: BTreeMap<CallId, ReplicaId>,
@@ -18,14 +18,13 @@ pub struct Survey {
 impl Survey {
     /// Only those answer that know `epoch`, and so every cut before it.
     pub fn new(cx: &mut Context, asked: ReplicaSet, epoch: Epoch) -> Self {
-        let calls =
-            asked.iter().map(|peer| (cx.call(peer, TransferRequest::FeedRanges(epoch)), peer)).collect();
+        let calls = asked.iter().map(|peer| (cx.call(peer, CopyRequest::FeedRanges(epoch)), peer)).collect();
         Self { calls, began: cx.awake, asked, answers: BTreeMap::new() }
     }
 
     /// Takes the reply to any call.
-    pub fn handle_reply(&mut self, call: CallId, reply: Option<&TransferReply>) {
-        if let (Some(peer), Some(TransferReply::FeedRanges(ranges))) = (self.calls.remove(&call), reply) {
+    pub fn handle_reply(&mut self, call: CallId, reply: Option<&CopyReply>) {
+        if let (Some(peer), Some(CopyReply::FeedRanges(ranges))) = (self.calls.remove(&call), reply) {
             self.answers.insert(peer, ranges.clone());
         }
     }

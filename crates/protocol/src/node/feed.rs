@@ -12,7 +12,7 @@ use crate::feed::{Coverage, Feed, HANDOVER_READER, Holders, Witnesses};
 use crate::ordering::replica::Replica;
 use crate::ordering::sequencer::Batch;
 use crate::transport::datagram::{Report, Standing};
-use crate::{Action, CallId, TransferReply, TransferRequest, Unhealthy};
+use crate::{Action, CallId, CopyReply, CopyRequest, Unhealthy};
 
 /// What a replica may do for a reader of the feed.
 #[derive(Clone, Debug)]
@@ -257,23 +257,23 @@ impl Node {
         let (Some(copy @ LocalCopy::Witness(witness)), Some(configuration)) =
             (self.shard_state.copy(), &self.configuration)
         else {
-            return self.cx.act(Action::Reply { call, reply: TransferReply::NotNow });
+            return self.cx.act(Action::Reply { call, reply: CopyReply::NotNow });
         };
         if let Some(saved) = witness.saved_after(after) {
             let max_bytes = self.cx.log_range_bytes();
             self.cx.run(Job::ReadSaved { reader: call.0, saved, after, max_bytes });
         } else if (witness.base().slot..witness.log.committed().slot).contains(&after) {
-            let request = TransferRequest::Entries { epoch: configuration.epoch, has: after, after };
+            let request = CopyRequest::Entries { epoch: configuration.epoch, has: after, after };
             self.source.handle_call(&mut self.cx, (copy, configuration), (from, call), request);
         } else {
-            let reply = if configuration.epoch < epoch { TransferReply::NotNow } else { TransferReply::Gone };
+            let reply = if configuration.epoch < epoch { CopyReply::NotNow } else { CopyReply::Gone };
             self.cx.act(Action::Reply { call, reply });
         }
     }
 
     pub(super) fn handle_saved_read(&mut self, call: CallId, entries: Option<Vec<Entry>>) {
-        let found = entries.map(|entries| TransferReply::Committed { entries, is_level: false });
-        self.cx.act(Action::Reply { call, reply: found.unwrap_or(TransferReply::Gone) });
+        let found = entries.map(|entries| CopyReply::Committed { entries, is_level: false });
+        self.cx.act(Action::Reply { call, reply: found.unwrap_or(CopyReply::Gone) });
     }
 
     fn holders(&self) -> Holders {
@@ -343,13 +343,13 @@ impl Node {
     }
 
     /// The job that answers `request`, if that is for the feed and can be answered now.
-    pub(super) fn job_for_feed(&self, CallId(reader): CallId, request: &TransferRequest) -> Option<Job> {
+    pub(super) fn job_for_feed(&self, CallId(reader): CallId, request: &CopyRequest) -> Option<Job> {
         let configuration = self.configuration.as_ref().filter(|_| self.may_read_feed())?;
         Some(match *request {
-            TransferRequest::Feed(gap) => Job::ReadFeed { reader, gap },
-            TransferRequest::FeedAfter(after) => Job::ReadFeedAfter { reader, after },
-            TransferRequest::FeedOn { after, offset } => Job::ReadFeedOn { reader, after, offset },
-            TransferRequest::FeedRanges(epoch) if epoch <= configuration.epoch => {
+            CopyRequest::Feed(gap) => Job::ReadFeed { reader, gap },
+            CopyRequest::FeedAfter(after) => Job::ReadFeedAfter { reader, after },
+            CopyRequest::FeedOn { after, offset } => Job::ReadFeedOn { reader, after, offset },
+            CopyRequest::FeedRanges(epoch) if epoch <= configuration.epoch => {
                 Job::ListFeed { reader, ended: configuration.ended.clone() }
             }
             _ => return None,
@@ -360,7 +360,7 @@ impl Node {
         if reader == HANDOVER_READER {
             return self.handover.handle_listed(ranges);
         }
-        self.cx.act(Action::Reply { call: CallId(reader), reply: TransferReply::FeedRanges(ranges) });
+        self.cx.act(Action::Reply { call: CallId(reader), reply: CopyReply::FeedRanges(ranges) });
     }
 
     /// Takes the driver's word that more of a long reply has come, such as a file of the feed.
@@ -368,7 +368,7 @@ impl Node {
         self.cx.note_reply_progress(call);
     }
 
-    pub(super) fn handle_reply_for_feed(&mut self, call: CallId, reply: Option<&TransferReply>) {
+    pub(super) fn handle_reply_for_feed(&mut self, call: CallId, reply: Option<&CopyReply>) {
         self.handover.handle_reply(call, reply);
         if let Some(feed) = self.shard_state.replica_mut().and_then(|replica| replica.feed.as_mut()) {
             feed.gaps.handle_reply(&mut self.cx, call, reply);

@@ -4,6 +4,7 @@ mod alarms;
 mod applying;
 mod arbiter;
 mod calls;
+mod copies;
 mod drain;
 mod feed;
 mod frames;
@@ -19,7 +20,6 @@ mod standby;
 #[cfg(test)]
 mod tests;
 mod time;
-mod transfers;
 
 use std::collections::{BTreeMap, VecDeque};
 

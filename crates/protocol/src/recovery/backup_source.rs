@@ -12,7 +12,7 @@ use types::{Entry, Slot};
 
 use crate::context::Context;
 use crate::ordering::replica::Replica;
-use crate::{Action, BackupReadRequest, CallId, TransferReply};
+use crate::{Action, BackupReadRequest, CallId, CopyReply};
 
 #[derive(Default)]
 pub struct BackupSource {
@@ -42,16 +42,16 @@ impl BackupSource {
     ) {
         let reply = match request {
             BackupReadRequest::Checkpoint => {
-                TransferReply::Checkpoint(self.served.insert(replica.checkpoints.published().clone()).clone())
+                CopyReply::Checkpoint(self.served.insert(replica.checkpoints.published().clone()).clone())
             }
-            BackupReadRequest::HashKey => TransferReply::HashKey(replica.ledger.hash_key()),
-            BackupReadRequest::Settings => TransferReply::Settings(cx.config.settings),
+            BackupReadRequest::HashKey => CopyReply::HashKey(replica.ledger.hash_key()),
+            BackupReadRequest::Settings => CopyReply::Settings(cx.config.settings),
             BackupReadRequest::Part(id) => return cx.run(Job::ReadPart { reader: call.0, id }),
             BackupReadRequest::Committed { after, .. } => {
                 match replica.log.file.plan_read(after, cx.log_range_bytes()) {
-                    None => TransferReply::Gone,
+                    None => CopyReply::Gone,
                     Some(read) if read.is_empty() => {
-                        TransferReply::Committed { entries: Vec::new(), is_level: true }
+                        CopyReply::Committed { entries: Vec::new(), is_level: true }
                     }
                     Some(read) => {
                         self.reading
@@ -70,10 +70,10 @@ impl BackupSource {
 
     pub fn handle_log_read(&mut self, cx: &mut Context, call: CallId, entries: Option<Vec<Entry>>) {
         let committed = self.reading.remove(&call).expect("a read follows a call");
-        let reply = entries.map_or(TransferReply::Gone, |mut entries| {
+        let reply = entries.map_or(CopyReply::Gone, |mut entries| {
             let is_level = entries.last().is_none_or(|last| last.point.slot >= committed);
             entries.retain(|entry| entry.point.slot <= committed);
-            TransferReply::Committed { entries, is_level }
+            CopyReply::Committed { entries, is_level }
         });
         cx.act(Action::Reply { call, reply });
     }

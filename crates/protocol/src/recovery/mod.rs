@@ -1,4 +1,4 @@
-//! Checkpoints, and the transfers that bring a node back or feed a backup.
+//! Checkpoints, and the copies that bring a node back or feed a backup.
 
 pub(crate) mod backup_source;
 pub(crate) mod checkpoints;

@@ -16,7 +16,7 @@ use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 use super::MIN_DATAGRAM_BYTES;
 use super::trial::{MOST_LOSSES, Trial};
 use crate::context::Context;
-use crate::{CallId, TransferRequest};
+use crate::{CallId, CopyRequest};
 
 #[derive(Clone, Copy, Default)]
 struct Path {
@@ -121,7 +121,7 @@ impl Paths {
     pub fn try_call(&mut self, cx: &mut Context, node: ReplicaId) {
         let trials = &mut self.paths.entry(node).or_default().trials;
         if trials.call.is_none() && trials.calls.begin(cx.awake, &cx.timing) {
-            let request = TransferRequest::Entries { epoch: Epoch(u64::MAX), has: Slot(0), after: Slot(0) };
+            let request = CopyRequest::Entries { epoch: Epoch(u64::MAX), has: Slot(0), after: Slot(0) };
             trials.call = Some(cx.call(node, request));
         }
     }

@@ -2,7 +2,7 @@
 //!
 //! Datagrams and gateways' requests have methods of their own, as they are lent and never queued.
 
-use protocol::{Applied, BackupReadRequest, CallId, Node, Now, PeerRequest, TransferReply};
+use protocol::{Applied, BackupReadRequest, CallId, CopyReply, Node, Now, PeerRequest};
 use storage::Done;
 use types::planted::Bug;
 use types::{ArbiterReply, Grid, MemberId, NodeId};
@@ -20,7 +20,7 @@ pub enum Input {
     /// How its request to the arbiter ended.
     Arbiter(MemberId, ArbiterReply),
     /// The reply to its call to a peer, or `None` if that failed.
-    Reply(MemberId, CallId, Option<TransferReply>),
+    Reply(MemberId, CallId, Option<CopyReply>),
     /// More of such a reply has come.
     ReplyProgress(MemberId, CallId),
     /// Another process's call, whose number must be below 2^63. It gets exactly one [`protocol::Action::Reply`].

@@ -3,7 +3,7 @@
 
 use std::collections::BTreeMap;
 
-use protocol::{BackupReadRequest, CallId, TransferReply};
+use protocol::{BackupReadRequest, CallId, CopyReply};
 use storage::PartId;
 use types::{MemberId, NodeId, Point, ShardId, Slot};
 
@@ -83,21 +83,21 @@ impl World {
         self.wake(pid, now);
     }
 
-    pub(super) fn reply_to_backup(&mut self, pid: Pid, call: CallId, reply: TransferReply) -> Step {
+    pub(super) fn reply_to_backup(&mut self, pid: Pid, call: CallId, reply: CopyReply) -> Step {
         let mut backups = self.backups.iter_mut().flat_map(BTreeMap::values_mut);
         let is_it = |it: &mut (Pid, CallId, MemberId)| (it.0, it.1) == (pid, call);
         let Some((member, backup)) = backups.find_map(|it| Some((it.call.take_if(is_it)?.2, it))) else {
             return Ok(());
         };
         match (backup.next_request(), reply) {
-            (_, TransferReply::NotNow) => {}
-            (BackupReadRequest::Checkpoint, TransferReply::Checkpoint(checkpoint)) => {
+            (_, CopyReply::NotNow) => {}
+            (BackupReadRequest::Checkpoint, CopyReply::Checkpoint(checkpoint)) => {
                 let (epoch, point) = (checkpoint.image.applied_epoch, checkpoint.image.applied);
                 (backup.end, backup.source) = (Some(point), Some(pid.node));
                 backup.wanted = checkpoint.parts.clone();
                 self.checker.note_applied(member, epoch, point)?;
             }
-            (BackupReadRequest::Part(id), TransferReply::Part(bytes)) => {
+            (BackupReadRequest::Part(id), CopyReply::Part(bytes)) => {
                 demand!(
                     PartId::of(&bytes) == id,
                     Replicas,
@@ -108,7 +108,7 @@ impl World {
                     self.tally.reach(Probe::BackupCopiedCheckpoint);
                 }
             }
-            (BackupReadRequest::Committed { .. }, TransferReply::Committed { entries, .. }) => {
+            (BackupReadRequest::Committed { .. }, CopyReply::Committed { entries, .. }) => {
                 for entry in entries {
                     let end = backup.end.replace(entry.point).expect("it has a checkpoint");
                     demand!(
@@ -122,7 +122,7 @@ impl World {
                     self.tally.reach(Probe::BackupReadEntries);
                 }
             }
-            (BackupReadRequest::Part(_) | BackupReadRequest::Committed { .. }, TransferReply::Gone) => {
+            (BackupReadRequest::Part(_) | BackupReadRequest::Committed { .. }, CopyReply::Gone) => {
                 *backup = Backup::default();
                 self.tally.reach(Probe::BackupFellBehind);
             }

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use config::{Address, Cluster};
 use net::{Link, Terms};
-use protocol::{BackupReadRequest, TransferReply};
+use protocol::{BackupReadRequest, CopyReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
 use tls::Credentials;
@@ -146,7 +146,7 @@ impl BackupSources {
         let slots = self.replicas.iter_mut().enumerate().filter_map(|(place, (_, link))| {
             let began = Instant::now();
             match link.call_watching(&call, &mut || began.elapsed() <= patience) {
-                Ok(PeerReply::Transfer(TransferReply::Checkpoint(it))) if it.image.applied.slot >= first => {
+                Ok(PeerReply::Copy(CopyReply::Checkpoint(it))) if it.image.applied.slot >= first => {
                     Some((it.image.applied.slot, place))
                 }
                 _ => None,
@@ -158,21 +158,21 @@ impl BackupSources {
 
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {
         self.ask(BackupReadRequest::HashKey, |reply| match reply {
-            TransferReply::HashKey(key) => Some(key),
+            CopyReply::HashKey(key) => Some(key),
             _ => None,
         })
     }
 
     pub fn settings(&mut self) -> Result<Settings, BackupError> {
         self.ask(BackupReadRequest::Settings, |reply| match reply {
-            TransferReply::Settings(settings) => Some(settings),
+            CopyReply::Settings(settings) => Some(settings),
             _ => None,
         })
     }
 
     pub fn checkpoint(&mut self) -> Result<Arc<Checkpoint>, BackupError> {
         let checkpoint = self.ask(BackupReadRequest::Checkpoint, |reply| match reply {
-            TransferReply::Checkpoint(checkpoint) if checkpoint.is_consistent() => Some(checkpoint),
+            CopyReply::Checkpoint(checkpoint) if checkpoint.is_consistent() => Some(checkpoint),
             _ => None,
         })?;
         self.learn(checkpoint.image.scope.as_deref());
@@ -182,8 +182,8 @@ impl BackupSources {
     /// `None` if the replica does not have it, or no longer.
     pub fn part(&mut self, id: PartId) -> Result<Option<Bytes>, BackupError> {
         let part = self.ask(BackupReadRequest::Part(id), |reply| match reply {
-            TransferReply::Part(bytes) if PartId::of(&bytes) == id => Some(Some(bytes)),
-            TransferReply::Gone => Some(None),
+            CopyReply::Part(bytes) if PartId::of(&bytes) == id => Some(Some(bytes)),
+            CopyReply::Gone => Some(None),
             _ => None,
         })?;
         self.spend(part.as_ref().map_or(0, Bytes::len));
@@ -193,8 +193,8 @@ impl BackupSources {
     /// `None` if the replica's log does not reach back to there. An idle shard commits an entry to get as far as `needed`.
     pub fn entries_after(&mut self, after: Slot, needed: Slot) -> Result<Option<LogRange>, BackupError> {
         let log_range = self.ask(BackupReadRequest::Committed { after, needed }, |reply| match reply {
-            TransferReply::Committed { entries, is_level } => Some(Some(LogRange { entries, is_level })),
-            TransferReply::Gone => Some(None),
+            CopyReply::Committed { entries, is_level } => Some(Some(LogRange { entries, is_level })),
+            CopyReply::Gone => Some(None),
             _ => None,
         })?;
         let entries = log_range.iter().flat_map(|log_range| &log_range.entries);
@@ -235,7 +235,7 @@ impl BackupSources {
     fn ask<T>(
         &mut self,
         request: BackupReadRequest,
-        open: impl Fn(TransferReply) -> Option<T>,
+        open: impl Fn(CopyReply) -> Option<T>,
     ) -> Result<T, BackupError> {
         thread::sleep(self.next_call.saturating_duration_since(Instant::now()));
         self.next_call = Instant::now();
@@ -248,7 +248,7 @@ impl BackupSources {
                 !is_slow
             });
             let trouble = match reply {
-                Ok(PeerReply::Transfer(reply)) => match open(reply) {
+                Ok(PeerReply::Copy(reply)) => match open(reply) {
                     Some(opened) => return Ok(opened),
                     None => format!("{name} is not a member"),
                 },
@@ -292,7 +292,7 @@ mod tests {
         let credentials = fixture.credentials(name);
         let (identity, server) =
             (credentials.identity().clone(), Server::new(far, PEER_TERMS, credentials, 64).unwrap());
-        thread::spawn(|| server.run(|_, _: PeerCall| Some(PeerReply::Transfer(TransferReply::Part(part())))));
+        thread::spawn(|| server.run(|_, _: PeerCall| Some(PeerReply::Copy(CopyReply::Part(part())))));
         thread::spawn(move || {
             for mut caller in near.incoming().flatten() {
                 let mut server = TcpStream::connect(address).unwrap();

@@ -16,7 +16,7 @@ use crate::context::Context;
 use crate::membership::trim::{Mark, still_counts};
 use crate::ordering::replica::MAX_THROTTLE;
 use crate::ordering::shard_log::ShardLog;
-use crate::{CallId, Event, Fatal, LogRange, Progress, Stage, TransferReply};
+use crate::{CallId, CopyReply, Event, Fatal, LogRange, Progress, Stage};
 
 /// How often the joiner checks that it is gaining on its source.
 const REVIEW: Duration = Duration::from_millis(250);
@@ -226,7 +226,7 @@ impl CatchUp {
         self.review = (cx.awake, self.fetched.lag_bytes, self.fetched_bytes);
     }
 
-    pub fn handle_reply(&mut self, cx: &Context, call: CallId, reply: Option<TransferReply>) {
+    pub fn handle_reply(&mut self, cx: &Context, call: CallId, reply: Option<CopyReply>) {
         self.pipeline.handle_reply(cx, call, reply);
     }
 
@@ -238,11 +238,11 @@ impl CatchUp {
         Arrival { reply, at, is_stale }: Arrival,
     ) -> Result<(), CatchUpFailure> {
         match reply {
-            Some(TransferReply::Entries(log_range)) => {
+            Some(CopyReply::Entries(log_range)) => {
                 self.handle_log_range(cx, log, source, log_range, (at, is_stale))
             }
             // They are of a closed stretch, so the log goes on after them.
-            Some(TransferReply::Committed { entries, .. })
+            Some(CopyReply::Committed { entries, .. })
                 if entries.first().is_some_and(|it| it.follows(log.end())) =>
             {
                 let committed = entries.last().map_or(Slot(0), |it| it.point.slot);
@@ -253,7 +253,7 @@ impl CatchUp {
                 self.handle_log_range(cx, log, source, log_range, (at, is_stale))
             }
             _ if is_stale => Ok(()),
-            Some(TransferReply::Gone) => {
+            Some(CopyReply::Gone) => {
                 self.lacking = self.lacking.with(source);
                 self.leave_source(cx);
                 Err(CatchUpFailure::TooFarBehind(source))

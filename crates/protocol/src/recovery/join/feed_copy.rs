@@ -14,7 +14,7 @@ use types::{Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
 use crate::context::{Context, Pace};
 use crate::feed::{Fetch, Fetched, Survey};
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest};
 
 /// A source finds the damage in a file by reading it, and keeps only the sound blocks. So a second try is worth it, and many are not.
 const MOST_TRIES_IN_VAIN: u8 = 3;
@@ -84,8 +84,7 @@ impl FeedCopy {
     pub fn advance(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch) {
         match &self.step {
             Step::Resting if self.pace.allows(cx.awake) => {
-                self.step =
-                    Step::Fetching(Fetch::new(cx, source, TransferRequest::FeedAfter(self.wanted.after)));
+                self.step = Step::Fetching(Fetch::new(cx, source, CopyRequest::FeedAfter(self.wanted.after)));
             }
             Step::Stopped if self.pace.allows(cx.awake) => {
                 self.step = Step::Surveying(Survey::new(cx, ReplicaSet::only(source), epoch));
@@ -114,7 +113,7 @@ impl FeedCopy {
         Step::Done { leaves_gap: has_more || has_gap || has_own_gap }
     }
 
-    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<CopyReply>) {
         match &mut self.step {
             Step::Surveying(survey) => survey.handle_reply(call, reply.as_ref()),
             Step::Fetching(fetch) => match fetch.handle_reply(cx, call, reply.as_ref()) {

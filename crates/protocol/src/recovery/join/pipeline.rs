@@ -13,12 +13,12 @@ use std::mem;
 use types::{Epoch, Moment, ReplicaId, Slot};
 
 use crate::context::{Context, Pace};
-use crate::{CallId, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest};
 
 /// A call that has ended.
 pub struct Arrival {
     /// `None` if the call failed.
-    pub reply: Option<TransferReply>,
+    pub reply: Option<CopyReply>,
     pub at: Moment,
     /// Whether the joiner's epoch has changed since the call was made.
     pub is_stale: bool,
@@ -29,7 +29,7 @@ struct Call {
     after: Slot,
     epoch: Epoch,
     made: Moment,
-    ended: Option<(Moment, Option<TransferReply>)>,
+    ended: Option<(Moment, Option<CopyReply>)>,
 }
 
 /// Has at most `copy_streams` calls, with their replies.
@@ -66,11 +66,11 @@ impl Pipeline {
     }
 
     fn ask(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch, end: Slot, after: Slot) {
-        let id = cx.call(source, TransferRequest::Entries { epoch, has: end, after });
+        let id = cx.call(source, CopyRequest::Entries { epoch, has: end, after });
         self.calls.push_back(Call { id, after, epoch, made: cx.awake, ended: None });
     }
 
-    pub fn handle_reply(&mut self, cx: &Context, id: CallId, reply: Option<TransferReply>) {
+    pub fn handle_reply(&mut self, cx: &Context, id: CallId, reply: Option<CopyReply>) {
         if let Some(call) = self.calls.iter_mut().find(|call| call.id == id) {
             call.ended = Some((cx.awake, reply));
         }
@@ -83,7 +83,7 @@ impl Pipeline {
         }
         let call = self.calls.pop_front_if(|call| call.ended.is_some())?;
         let (at, reply) = call.ended?;
-        if let Some(TransferReply::Entries(log_range)) = &reply {
+        if let Some(CopyReply::Entries(log_range)) = &reply {
             self.starts.clone_from(&log_range.next_starts);
             let gained =
                 mem::replace(&mut self.lag_bytes, log_range.lag_bytes).saturating_sub(log_range.lag_bytes);

@@ -21,7 +21,7 @@ use crate::context::{Context, Pace};
 use crate::membership::keep;
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
 use crate::transport::datagram::Standing;
-use crate::{CallId, Event, Progress, Stage, TransferReply, TransferRequest};
+use crate::{CallId, CopyReply, CopyRequest, Event, Progress, Stage};
 
 enum Step {
     /// Waiting until the disk has finished all else, to set aside a log that ends at this slot.
@@ -277,7 +277,7 @@ impl Rebuild {
             }
             Step::Asking(call @ None) if self.next_call <= cx.awake => {
                 self.source = choose_source(self.source, self.last_source, sources);
-                *call = self.source.map(|source| (cx.call(source, TransferRequest::Checkpoint), cx.awake));
+                *call = self.source.map(|source| (cx.call(source, CopyRequest::Checkpoint), cx.awake));
             }
             // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
             Step::Offered(checkpoint)
@@ -343,7 +343,7 @@ impl Rebuild {
                         let rate = hurried(tuning.copy_bytes_per_s, self.replicas_lost);
                         self.pace.spend(cx.awake, id.bytes(), rate);
                     }
-                    copying.calls.insert(cx.call(source, TransferRequest::Part(id)), (id, cx.awake));
+                    copying.calls.insert(cx.call(source, CopyRequest::Part(id)), (id, cx.awake));
                 }
             }
             Step::Asking(_)
@@ -409,17 +409,17 @@ impl Rebuild {
         self.step = Step::Asking(None);
     }
 
-    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<TransferReply>) {
+    pub fn handle_reply(&mut self, cx: &mut Context, call: CallId, reply: Option<CopyReply>) {
         match &mut self.step {
             Step::Asking(Some((awaited, _))) if *awaited == call => match reply {
-                Some(TransferReply::Checkpoint(checkpoint)) if checkpoint.is_consistent() => {
+                Some(CopyReply::Checkpoint(checkpoint)) if checkpoint.is_consistent() => {
                     self.step = Step::Offered(checkpoint)
                 }
                 _ => self.start_over(cx),
             },
             Step::Feeding(_, feed) => feed.handle_reply(cx, call, reply),
             Step::Copying(copying) => match (copying.calls.remove(&call), reply) {
-                (Some((id, _)), Some(TransferReply::Part(bytes))) => cx.run(Job::StorePart { id, bytes }),
+                (Some((id, _)), Some(CopyReply::Part(bytes))) => cx.run(Job::StorePart { id, bytes }),
                 // Starting over reads every part again, which is too much for one broken connection.
                 (Some((id, _)), None) => {
                     copying.wanted.push(id);
@@ -427,7 +427,7 @@ impl Rebuild {
                 }
                 (Some(_), Some(reply)) => {
                     self.replicas_lost =
-                        self.replicas_lost.saturating_add(u8::from(reply == TransferReply::Gone));
+                        self.replicas_lost.saturating_add(u8::from(reply == CopyReply::Gone));
                     self.start_over(cx);
                 }
                 (None, _) => {}

@@ -19,7 +19,7 @@ use crate::ordering::replica::{Replica, THROTTLE_FROM};
 use crate::ordering::shard_log::ShardLog;
 use crate::recovery::checkpoints::Checkpoints;
 use crate::transport::datagram::Standing;
-use crate::{Action, CallId, Event, LogRange, TransferReply, TransferRequest, Unhealthy};
+use crate::{Action, CallId, CopyReply, CopyRequest, Event, LogRange, Unhealthy};
 
 /// What one joiner needs kept.
 struct Pin {
@@ -128,9 +128,7 @@ impl Source {
     }
 
     pub fn unpin_all(&mut self, cx: &mut Context) {
-        self.wanted
-            .drain(..)
-            .for_each(|(call, _)| cx.act(Action::Reply { call, reply: TransferReply::NotNow }));
+        self.wanted.drain(..).for_each(|(call, _)| cx.act(Action::Reply { call, reply: CopyReply::NotNow }));
         self.pins.clear();
         self.followers_need = None;
         self.backlog.clear(cx);
@@ -295,24 +293,22 @@ impl Source {
         cx: &mut Context,
         (copy, configuration): (&LocalCopy, &Configuration),
         (from, call): (ReplicaId, CallId),
-        request: TransferRequest,
+        request: CopyRequest,
     ) {
         let reply = match (request, copy.replica()) {
-            (TransferRequest::Checkpoint, Some(replica))
-                if !would_stop_a_copier(cx, replica, configuration) =>
-            {
+            (CopyRequest::Checkpoint, Some(replica)) if !would_stop_a_copier(cx, replica, configuration) => {
                 let checkpoint = replica.checkpoints.published().clone();
                 self.pins.insert(from, Pin::new(cx, checkpoint.image.applied.slot, Some(checkpoint.clone())));
-                TransferReply::Checkpoint(checkpoint)
+                CopyReply::Checkpoint(checkpoint)
             }
-            (TransferRequest::Part(id), Some(_)) => {
+            (CopyRequest::Part(id), Some(_)) => {
                 self.wanted.push_back((call, id));
                 return self.serve_parts(cx);
             }
-            (TransferRequest::Entries { epoch, has, after }, replica) if epoch == configuration.epoch => {
+            (CopyRequest::Entries { epoch, has, after }, replica) if epoch == configuration.epoch => {
                 let log_from = self.log_from(copy);
                 if after < log_from {
-                    return cx.act(Action::Reply { call, reply: TransferReply::Gone });
+                    return cx.act(Action::Reply { call, reply: CopyReply::Gone });
                 }
                 // Witnesses keep the log for a retired replica, unless it had to copy, and can themselves begin anywhere.
                 let is_looked_after =
@@ -326,7 +322,7 @@ impl Source {
                     false => self.serve_log(cx, copy.log(), call, after),
                 };
             }
-            _ => TransferReply::NotNow,
+            _ => CopyReply::NotNow,
         };
         cx.act(Action::Reply { call, reply });
     }
@@ -334,7 +330,7 @@ impl Source {
     fn serve_log(&mut self, cx: &mut Context, log: &ShardLog, call: CallId, after: Slot) {
         let read = log.file.plan_read(after, cx.log_range_bytes());
         let Some((read, position)) = read.zip(log.file.position_after(after)) else {
-            return cx.act(Action::Reply { call, reply: TransferReply::Gone });
+            return cx.act(Action::Reply { call, reply: CopyReply::Gone });
         };
         let ends = log.file.ends_of_reads(after, cx.log_range_bytes());
         let log_range = LogRange {
@@ -342,7 +338,7 @@ impl Source {
             ..empty_range(cx, log, (position, read.bytes()), ends)
         };
         if read.is_empty() || !log_range.entries.is_empty() {
-            return cx.act(Action::Reply { call, reply: TransferReply::Entries(log_range) });
+            return cx.act(Action::Reply { call, reply: CopyReply::Entries(log_range) });
         }
         self.reading.insert(call, (after, log_range));
         cx.run(Job::ReadLog { reader: call.0, read });
@@ -356,7 +352,7 @@ impl Source {
     }
 
     pub fn handle_part_read(cx: &mut Context, call: CallId, bytes: Option<Bytes>) {
-        cx.act(Action::Reply { call, reply: bytes.map_or(TransferReply::Gone, TransferReply::Part) });
+        cx.act(Action::Reply { call, reply: bytes.map_or(CopyReply::Gone, CopyReply::Part) });
     }
 
     pub fn handle_log_read(
@@ -377,8 +373,8 @@ impl Source {
             }
             _ => {}
         }
-        let reply = entries
-            .map_or(TransferReply::Gone, |entries| TransferReply::Entries(LogRange { entries, ..log_range }));
+        let reply =
+            entries.map_or(CopyReply::Gone, |entries| CopyReply::Entries(LogRange { entries, ..log_range }));
         cx.act(Action::Reply { call, reply });
     }
 }

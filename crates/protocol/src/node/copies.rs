@@ -7,9 +7,7 @@ use super::{LocalCopy, Node, Role, ShardState};
 use crate::membership::keep;
 use crate::recovery::join::{Rebuild, Shortage, Sources, would_stop_a_copier};
 use crate::transport::datagram::{Report, Standing};
-use crate::{
-    Action, BackupReadRequest, CallId, Event, Now, PeerRequest, TransferReply, TransferRequest, Unhealthy,
-};
+use crate::{Action, BackupReadRequest, CallId, CopyReply, CopyRequest, Event, Now, PeerRequest, Unhealthy};
 
 impl Node {
     /// Takes a joiner's call. It gets exactly one [`Action::Reply`].
@@ -21,10 +19,10 @@ impl Node {
         if let Some(job) = self.job_for_feed(call, &request.request).filter(|_| is_known) {
             return self.cx.run(job);
         }
-        if is_known && let TransferRequest::PastEntries { epoch, after } = request.request {
+        if is_known && let CopyRequest::PastEntries { epoch, after } = request.request {
             return self.serve_past_entries((request.from, call), epoch, after);
         }
-        if let TransferRequest::Entries { epoch, after, .. } = request.request
+        if let CopyRequest::Entries { epoch, after, .. } = request.request
             && is_known
             && after < self.report.log_from
             && self.closed_stretches_after(after).contains(self.cx.me())
@@ -40,7 +38,7 @@ impl Node {
                     request.request,
                 );
             }
-            _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
+            _ => self.cx.act(Action::Reply { call, reply: CopyReply::NotNow }),
         }
     }
 
@@ -59,12 +57,12 @@ impl Node {
             {
                 self.backup_source.handle_call(&mut self.cx, replica, call, request);
             }
-            _ => self.cx.act(Action::Reply { call, reply: TransferReply::NotNow }),
+            _ => self.cx.act(Action::Reply { call, reply: CopyReply::NotNow }),
         }
     }
 
     /// Takes the reply to an [`Action::Call`], or `None` if the call failed.
-    pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<TransferReply>) {
+    pub fn handle_reply(&mut self, now: Now, call: CallId, reply: Option<CopyReply>) {
         self.observe(now);
         self.paths.handle_reply(call, reply.is_some());
         self.handle_reply_for_feed(call, reply.as_ref());
