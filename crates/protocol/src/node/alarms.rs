@@ -39,7 +39,7 @@ impl Node {
         let checked = match role {
             Role::Open(open) => match open.check(self.cx.me(), ledger) {
                 Ok(checked) => {
-                    self.sequencer.handle_checked(checked);
+                    self.requests.sequencer.handle_checked(checked);
                     checked
                 }
                 Err(about) => return self.diverge(about),
@@ -63,9 +63,9 @@ impl Node {
         if !self.cx.config.me.is_spare() {
             return self.cx.stop(Fatal::ReplayDiffers { slot });
         }
-        (self.has_diverged, self.takes_requests) = (true, false);
+        self.has_diverged = true;
         self.is_mute = !Bug::DifferingReplayIsHeard.is_planted();
-        self.sequencer.give_up();
+        self.requests.close();
         self.cx.tell(Event::ReplayDiffers { slot });
     }
 
@@ -102,8 +102,8 @@ impl Node {
     /// Rule 4: the shard answers nothing more, and no epoch changes, until an operator has looked.
     pub(super) fn diverge(&mut self, about: Disagreement) {
         if !self.has_diverged && !Bug::IgnoreDigests.is_planted() {
-            (self.has_diverged, self.takes_requests) = (true, false);
-            self.sequencer.give_up();
+            self.has_diverged = true;
+            self.requests.close();
             self.cx.tell(Event::Diverged { shard: self.cx.shard(), about });
         }
     }

@@ -13,7 +13,7 @@ impl Node {
         // Frames and writes start other nodes and the disk on their work, so they leave before this node does its
         // own. That is put off for one call only, or a steady stream of urgent messages would starve it.
         let has_output =
-            !self.paths.due.is_empty() || !self.cx.actions.is_empty() || self.has_output_for_routers();
+            !self.paths.due.is_empty() || !self.cx.actions.is_empty() || self.requests.has_output();
         let gives_way = !std::mem::take(&mut self.has_put_off_work) && has_output;
         let (ShardState::Loaded(LocalCopy::Replica(replica), role), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)
@@ -82,7 +82,7 @@ impl Node {
         let current = self.epoch();
         for (epoch, mut results) in results {
             if let Some(own) = results.results.take().filter(|_| !self.has_diverged) {
-                self.sequencer.keep_results(epoch, results.slot, own);
+                self.requests.sequencer.keep_results(epoch, results.slot, own);
             }
             if let Some(open) = self.shard_state.open_mut().filter(|_| epoch == current) {
                 open.return_results(results);

@@ -87,7 +87,7 @@ impl Node {
     pub(super) fn has_handed_over(&self) -> bool {
         let Some((Drain::Leaving, since)) = self.drain else { return false };
         self.cx.since(since)
-            >= if self.sequencer.is_idle() { self.cx.timing.handover } else { self.cx.timing.settle }
+            >= if self.requests.sequencer.is_idle() { self.cx.timing.handover } else { self.cx.timing.settle }
     }
 
     fn drain_blocker(&self) -> Option<DrainBlocker> {

@@ -42,7 +42,8 @@ impl Node {
         // An interim epoch holds back entries before the cut, and those wait for no member.
         let cut = self.configuration.as_ref().map(|it| it.last_cut().slot).unwrap_or_default();
         let committed = log.committed().slot.max(cut);
-        let is_waiting = log.end().slot > committed || log.is_out_of_space() || !self.sequencer.is_idle();
+        let is_waiting =
+            log.end().slot > committed || log.is_out_of_space() || !self.requests.sequencer.is_idle();
         let since = waiting.filter(|&(slot, _)| slot == committed).map_or(self.cx.awake, |(_, since)| since);
         *waiting = is_waiting.then_some((committed, since));
         self.reconfiguration.set_stopped(is_waiting && self.cx.since(since) > self.cx.timing.hung);

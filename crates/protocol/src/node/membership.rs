@@ -120,18 +120,19 @@ impl Node {
             self.heard_committed = Point::default();
         }
         let must_wait = self.is_early_for(now, &configuration) || configuration.needs_fence();
-        (self.takes_requests, self.is_early) = (false, is_named && must_wait);
+        self.is_early = is_named && must_wait;
         self.cx.count_replicas(Some(&configuration));
+        let mut has_begun = false;
         if let ShardState::Loaded(copy, _) = &mut self.shard_state {
             let skips_trim = !is_named && Bug::NoTrimming.is_planted();
             match if skips_trim { Ok(()) } else { copy.trim(&mut self.cx, &configuration) } {
                 Err(why) => self.handle_fork(why),
-                Ok(()) if is_named => self.begin_epoch(now, &configuration),
+                Ok(()) if is_named => has_begun = self.begin_epoch(now, &configuration),
                 Ok(()) => self.stay_out_of(&configuration),
             }
         }
-        if !self.takes_requests {
-            self.sequencer.give_up();
+        if !has_begun {
+            self.requests.close();
         }
         (self.fingerprint, self.configuration) = (Some(configuration.fingerprint()), Some(configuration));
         self.refresh_report();
@@ -158,25 +159,27 @@ impl Node {
         cx.tell(Event::Adopted { epoch: configuration.epoch, members: cx.names(members), reason });
     }
 
-    /// Opens the epoch of `configuration`, by which the replica has been trimmed.
-    fn begin_epoch(&mut self, now: Now, configuration: &Configuration) {
-        let (cx, ShardState::Loaded(copy, role)) = (&mut self.cx, &mut self.shard_state) else { return };
+    /// Opens the epoch of `configuration`, by which the replica has been trimmed. Returns whether it could.
+    fn begin_epoch(&mut self, now: Now, configuration: &Configuration) -> bool {
+        let (cx, ShardState::Loaded(copy, role)) = (&mut self.cx, &mut self.shard_state) else {
+            return false;
+        };
         let (durable, end) = (copy.log().durable(), copy.log().end());
         if [durable, end] != [configuration.last_cut(); 2] {
-            return self.handle_fork(Fatal::Forked { slot: durable.slot });
+            self.handle_fork(Fatal::Forked { slot: durable.slot });
+            return false;
         }
         let members = configuration.member_set();
         cx.tell(Event::Began { epoch: configuration.epoch, members: cx.names(members) });
         let mut open = OpenEpoch::new(cx, configuration);
         let has_copies = members.len() >= configuration.settings.min_copies.into();
-        self.takes_requests = has_copies && !self.has_diverged && !cx.is_witness();
-        if self.sequencer.begin_epoch(cx, configuration) && self.takes_requests {
-            open.want_entry(configuration.first_slot);
-        }
+        let may_answer = has_copies && !self.has_diverged && !cx.is_witness();
+        self.requests.begin_epoch(cx, configuration, &mut open, may_answer);
         *role = Role::Open(open);
         (self.whole_at, self.next_tick) = (cx.awake, now.monotonic);
         self.holdups.begin_epoch(cx.awake, configuration);
         self.drain.iter_mut().for_each(|(_, since)| *since = cx.awake);
+        true
     }
 
     /// Becomes a joiner under `configuration`, or stays one.
@@ -229,12 +232,11 @@ impl Node {
             (self.whole_at, self.is_early) = (self.cx.awake, false);
         }
         // It may wait for a copy for long, and what it has not framed can still be refused.
-        if self.takes_requests
+        if self.requests.takes_requests()
             && self.is_stalled()
             && matches!(self.reconfiguration.stuck(), Some(Stuck::TooFewCopies { .. }))
         {
-            self.takes_requests = false;
-            self.sequencer.give_up();
+            self.requests.close();
         }
         let log = self.shard_state.copy().map(LocalCopy::log);
         self.reconfiguration.set_syncing(log.is_some_and(|log| log.end().slot > log.durable().slot));

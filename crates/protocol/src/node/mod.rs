@@ -12,6 +12,7 @@ mod holdups;
 mod membership;
 mod replicas;
 mod report;
+mod request_path;
 mod routers;
 mod senders;
 mod sites;
@@ -21,7 +22,7 @@ mod standby;
 mod tests;
 mod time;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use ledger::Ledger;
 use storage::{Done, Job, Recovery};
@@ -42,7 +43,6 @@ use crate::ordering::interim;
 use crate::ordering::local_copy::LocalCopy;
 use crate::ordering::open::OpenEpoch;
 use crate::ordering::replica::Replica;
-use crate::ordering::sequencer::Sequencer;
 use crate::ordering::witness::Witness;
 use crate::recovery::backup_source::BackupSource;
 use crate::recovery::checkpoints::SCRUB_READER;
@@ -50,12 +50,11 @@ use crate::recovery::join::{CatchUp, CatchUpFailure, Rebuild, Shortage, Source};
 use crate::transport::MIN_DATAGRAM_BYTES;
 use crate::transport::datagram::{Report, Standing};
 use crate::transport::paths::Paths;
-use crate::transport::routers::Routers;
-use crate::transport::session::ShardView;
-use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Reply, Timing};
+use crate::{Action, AwakeClock, CallId, Config, Drain, Event, Now, Timing};
 pub use calls::Workload;
 pub use feed::FeedService;
 use holdups::Holdups;
+use request_path::RequestPath;
 use standby::Leaving;
 
 /// What a node has of its shard.
@@ -91,17 +90,13 @@ pub struct Node {
     /// The last entry that a peer has called committed in its epoch.
     heard_committed: Point,
     shard_state: ShardState,
-    sequencer: Sequencer,
-    routers: Routers,
-    /// What it last told routers of its shard.
-    told_view: ShardView,
-    /// As of the last tick, for that view.
+    requests: RequestPath,
+    /// As of the last tick, for what it tells routers of its shard.
     commit_millis: u8,
     /// As of the last tick.
     id_room: Option<types::IdRoom>,
     sick_replica: Option<ReplicaId>,
     senders: senders::Senders,
-    local_replies: VecDeque<(u64, Reply)>,
     peers: Peers,
     /// The largest UDP payload that reaches each peer's process, where that is known.
     datagram_bytes: BTreeMap<NodeId, usize>,
@@ -116,8 +111,6 @@ pub struct Node {
     handover: Handover,
     /// What it tells the others, as of the last `advance`.
     report: Report,
-    /// Whether it is a member of an epoch that has enough replicas to answer.
-    takes_requests: bool,
     /// Whether the shard's replicas disagree. Only a restart clears it.
     has_diverged: bool,
     /// Each peer's checkpoint of the slot whose own this replica is still writing.
@@ -166,14 +159,11 @@ impl Node {
             fingerprint: None,
             heard_committed: Point::default(),
             shard_state: ShardState::Recovering,
-            sequencer: Sequencer::new(&cx),
-            routers: Routers::default(),
-            told_view: ShardView::default(),
+            requests: RequestPath::new(&cx),
             commit_millis: 0,
             id_room: None,
             sick_replica: None,
             senders: Default::default(),
-            local_replies: VecDeque::new(),
             peers: Peers::default(),
             datagram_bytes: BTreeMap::new(),
             awake_clock: AwakeClock::new(now.monotonic),
@@ -185,7 +175,6 @@ impl Node {
             backup_source: BackupSource::default(),
             handover: Handover::default(),
             report: Report::default(),
-            takes_requests: false,
             has_diverged: false,
             awaited_checkpoints: BTreeMap::new(),
             is_mute: false,
@@ -228,7 +217,7 @@ impl Node {
     /// Changes the size of the largest datagram for another process, whose network path has been found or has changed.
     pub fn set_datagram_bytes(&mut self, process: NodeId, bytes: usize) {
         assert!(bytes >= MIN_DATAGRAM_BYTES, "a heartbeat must fit a datagram");
-        self.routers.set_datagram_bytes(process, bytes);
+        self.requests.routers.set_datagram_bytes(process, bytes);
         self.datagram_bytes.insert(process, bytes);
     }
 
@@ -445,7 +434,7 @@ impl Node {
         let Some(configuration) = &self.configuration else { return false };
         let allowed = self.last_allowed_slot(configuration);
         let cx = &mut self.cx;
-        let (mut verdict, mut is_cut_short) = (Ok(()), false);
+        let mut moved = Ok(false);
         match &mut self.shard_state {
             ShardState::Recovering | ShardState::Leaving(_) | ShardState::Loaded(_, Role::Sealed) => {}
             // A damaged disk's configuration may be old. A folder born under it would claim to have been there since.
@@ -467,16 +456,14 @@ impl Node {
             }
             ShardState::Loaded(_, Role::Open(_)) if self.has_diverged => {}
             ShardState::Loaded(copy, Role::Open(open)) => {
-                let log = copy.log_mut();
-                verdict = open.deliver(&mut self.sequencer).and_then(|()| {
-                    is_cut_short = open.append(cx, configuration, log, allowed, has_time);
-                    open.confirm(cx.me(), &mut self.sequencer, log.durable().slot.min(allowed))?;
-                    open.commit(log, &mut self.sequencer)
-                });
+                moved =
+                    self.requests.move_entries(cx, configuration, (open, copy.log_mut()), allowed, has_time);
             }
         }
-        verdict.unwrap_or_else(|about| self.diverge(about));
-        is_cut_short
+        moved.unwrap_or_else(|about| {
+            self.diverge(about);
+            false
+        })
     }
 
     /// A slot boundary.
@@ -526,7 +513,14 @@ impl Node {
             let first_open = configuration.schedule().slot_at(time);
             let (logged, clocks) = (replica.log.end().slot, self.timekeeper.stamp(now));
             let beat = open.last_beat(&self.cx);
-            if open.close_slots(&mut self.cx, &mut self.sequencer, first_open, throttle, logged, clocks) {
+            if open.close_slots(
+                &mut self.cx,
+                &mut self.requests.sequencer,
+                first_open,
+                throttle,
+                logged,
+                clocks,
+            ) {
                 self.timekeeper.note_frame();
             }
             // A witness cannot log another sequencer's commands until it hears that this one has closed their slot.
@@ -550,12 +544,12 @@ impl Node {
                 let patience = self.reconfiguration.patience(&self.cx);
                 let late = open.late_members(
                     &self.cx,
-                    &mut self.sequencer,
+                    &mut self.requests.sequencer,
                     &self.peers,
                     replica.log.committed().slot,
                     patience,
                 );
-                let is_overloaded = self.sequencer.is_overloaded(&self.cx, late)
+                let is_overloaded = self.requests.sequencer.is_overloaded(&self.cx, late)
                     || replica.has_backlog()
                     || replica.throttle().for_joiners > 0;
                 late.filter(|_| !is_overloaded)

@@ -159,7 +159,7 @@ impl Node {
     /// Whether routers should send their requests here. A member keeps them through a change of epoch,
     /// but not if that drags on: it may be cut off from a shard that has gone on without it.
     pub fn is_serving(&self) -> bool {
-        self.takes_requests && !self.is_stalled() && !self.is_leaving()
+        self.requests.takes_requests() && !self.is_stalled() && !self.is_leaving()
     }
 
     /// Whether it is a member of the newest epoch that it knows.
@@ -259,7 +259,7 @@ impl Node {
                 .map(|configuration| configuration.reason.clone())
                 .unwrap_or_default(),
             hears: processes(self.report.hears & (cx.replicas() | members)),
-            hears_routers: self.routers.heard_within(cx, 2 * cx.timing.hung),
+            hears_routers: self.requests.routers.heard_within(cx, 2 * cx.timing.hung),
             replicas: cx.grid().replicas,
             drain: self.drain.map(|(stage, _)| stage),
             applied: replica.map_or_else(Point::default, |replica| replica.ledger.applied()),

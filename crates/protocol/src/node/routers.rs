@@ -7,7 +7,6 @@ use types::{Configuration, IdRoom, Malformed, NodeId, Outcome, ReplicaId, Replic
 
 use super::Node;
 use crate::Now;
-use crate::ordering::in_flight::sequencer_limit;
 use crate::ordering::sequencer::{Batch, Origin, Reply};
 use crate::transport::SplitNews;
 use crate::transport::datagram::Standing;
@@ -21,7 +20,7 @@ impl Node {
 
     /// The next reply to the router in this process, with the number of its attempt.
     pub fn poll_reply(&mut self) -> Option<(u64, Reply)> {
-        self.local_replies.pop_front()
+        self.requests.poll_local_reply()
     }
 
     /// What it tells routers of its shard.
@@ -48,7 +47,7 @@ impl Node {
 
     /// What it tells routers of splits. It is no older than any reply that it has given.
     pub fn split_news(&self) -> Option<&SplitNews> {
-        self.routers.split_news()
+        self.requests.routers.split_news()
     }
 
     pub(super) fn measure_id_room(&mut self) -> Option<IdRoom> {
@@ -58,21 +57,13 @@ impl Node {
 
     /// `now` must have been read after the batch arrived (Rule 14).
     fn accept(&mut self, now: Now, origin: Origin, batch: Batch) {
-        let Some(configuration) = self.configuration.as_ref().filter(|_| self.takes_requests) else {
-            return self.sequencer.refuse(origin, &batch, Outcome::UNAVAILABLE);
+        let slot = match self.configuration.as_ref().filter(|_| self.requests.takes_requests()) {
+            None => Err(Outcome::UNAVAILABLE),
+            // A router would send it again and again if it were `unavailable`, as this replica says that it serves.
+            Some(_) if !self.has_space_in_feed_for(&batch) => Err(Outcome::OVERLOADED),
+            Some(configuration) => Ok(configuration.schedule().slot_at(self.schedule_time(now))),
         };
-        // A router would send it again and again if it were `unavailable`, as this replica says that it serves.
-        if !self.has_space_in_feed_for(&batch) {
-            return self.sequencer.refuse(origin, &batch, Outcome::OVERLOADED);
-        }
-        // A router keeps itself within the limit, but may have given up on attempts that still wait here.
-        let limit = 2 * sequencer_limit(&self.cx.config.settings, &self.cx.config.tuning);
-        self.sequencer.accept(
-            origin,
-            batch,
-            configuration.schedule().slot_at(self.schedule_time(now)),
-            limit,
-        );
+        self.requests.accept(&self.cx, origin, batch, slot);
     }
 
     /// Takes a datagram from a router. One that breaks the protocol ends its session.
@@ -84,7 +75,8 @@ impl Node {
     ) -> Result<(), Malformed> {
         self.observe(now);
         let from = (from, self.is_peer(from));
-        let batches = self.routers.receive(&mut self.cx, &mut self.sequencer, from, datagram)?;
+        let batches =
+            self.requests.routers.receive(&mut self.cx, &mut self.requests.sequencer, from, datagram)?;
         // A router on its own is nobody's member.
         let told =
             datagram.0.heartbeat.as_ref().and_then(|it| it.clocks.steered).filter(|_| !from.0.is_router());
@@ -95,7 +87,7 @@ impl Node {
 
     /// The numbers of the attempts that it has taken from other processes since the last [`advance`](Self::advance).
     pub fn new_attempts(&self) -> &[u64] {
-        &self.routers.new_attempts
+        &self.requests.routers.new_attempts
     }
 
     /// Whether it is a member whose epoch is ending, and no router elsewhere has since shown that it is heard.
@@ -104,7 +96,7 @@ impl Node {
     pub(super) fn may_be_unreachable(&self) -> bool {
         let misses_member = self.misses_member();
         let needs_padding = misses_member && !Bug::ShortDatagramsProveReach.is_planted();
-        let reached_at = self.routers.reached_at(needs_padding);
+        let reached_at = self.requests.routers.reached_at(needs_padding);
         let is_ending = self.is_member()
             && !self.cx.is_witness()
             && (misses_member || self.report.standing != Standing::Open);
@@ -123,7 +115,7 @@ impl Node {
         // Requests come in long datagrams, so it takes a padded one. A joiner that went by less would always seem the better replica.
         let needs_padding = !Bug::ShortDatagramsKeepOnlyReplica.is_planted()
             && (self.is_member() || !Bug::JoinerGoesByShortDatagrams.is_planted());
-        let reached_at = self.routers.reached_at(needs_padding);
+        let reached_at = self.requests.routers.reached_at(needs_padding);
         let is_unanswered = self.cx.since(reached_at.unwrap_or_default()) > span;
         is_unanswered && self.has_routers() && !self.cx.is_witness() && self.is_linked_by_witness()
     }
@@ -161,34 +153,24 @@ impl Node {
 
     /// Puts each of the sequencer's replies on the session that it is for, and tells all routers if the shard has changed.
     pub(super) fn serve_routers(&mut self, is_tick: bool) {
-        self.routers.new_attempts.clear();
+        self.requests.routers.new_attempts.clear();
         if let Some(configuration) = self.configuration.as_ref().filter(|_| !self.cx.follows_parent()) {
-            self.routers.tell_of_splits(configuration);
+            self.requests.routers.tell_of_splits(configuration);
         }
-        while let Some((origin, attempt, reply)) = self.sequencer.poll_reply() {
-            match origin {
-                Origin::Local => self.local_replies.push_back((attempt, reply)),
-                Origin::Remote(router, id) => self.routers.reply(router, id, attempt, &reply),
-            }
-        }
+        self.requests.send_replies(&self.cx, is_tick);
         if is_tick {
-            self.routers.close_hung_sessions(&self.cx, &mut self.sequencer);
             self.sum_senders();
         }
         let view = self.view();
-        let has_changed = std::mem::replace(&mut self.told_view, view) != view;
+        let has_changed = self.requests.note_view(view);
         if is_tick || has_changed {
-            self.routers.prompt(self.wait_for_routers(), is_tick, has_changed);
+            self.requests.routers.prompt(self.wait_for_routers(), is_tick, has_changed);
         }
-    }
-
-    pub(super) fn has_output_for_routers(&self) -> bool {
-        self.routers.may_have_output() || !self.local_replies.is_empty()
     }
 
     /// Replaces `out` with the next datagram for a router, and says which.
     pub(super) fn poll_router_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
-        if !self.routers.may_have_output() {
+        if !self.requests.routers.may_have_output() {
             return None;
         }
         let wants_padding = (self.report.may_be_unreachable && self.misses_member())
@@ -199,7 +181,7 @@ impl Node {
             slots,
             ledger: self.ledger_time().filter(|_| self.report.version >= Version::RELEASE_0_5),
         };
-        let side = Side::Replica(self.wait_for_routers(), self.told_view, time, padding);
-        self.routers.poll_datagram(&self.cx, now, side, out)
+        let side = Side::Replica(self.wait_for_routers(), self.requests.told_view(), time, padding);
+        self.requests.routers.poll_datagram(&self.cx, now, side, out)
     }
 }

@@ -32,7 +32,7 @@ impl Node {
         if self.cx.since(self.senders.summed_at) < BETWEEN_SUMS {
             return;
         }
-        let lists = self.routers.top_senders(&self.cx).chain([self.senders.local]);
+        let lists = self.requests.routers.top_senders(&self.cx).chain([self.senders.local]);
         let own = if self.id_room.is_some() { TopSenders::sum(lists) } else { TopSenders::default() };
         let all = self.shard_state.open_mut().map_or(own, |open| open.exchange_senders(own));
         let told = |room: IdRoom| all.rounded(room.budget_bytes / IdRoom::BYTES_FOR_AN_ID / LEAST_PART);

@@ -50,7 +50,7 @@ impl Node {
     fn hears_router_of_own_site(&self) -> bool {
         let (cx, routers) = (&self.cx, self.cx.config.own_site & self.cx.grid().router_ids());
         let lately = self.longest_silence_of_router();
-        routers.iter().filter_map(|it| self.routers.heard_at(it)).any(|at| cx.since(at) < lately)
+        routers.iter().filter_map(|it| self.requests.routers.heard_at(it)).any(|at| cx.since(at) < lately)
     }
 
     /// An idle router goes through all the nodes in turn.

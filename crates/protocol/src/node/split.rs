@@ -48,7 +48,7 @@ impl Node {
 
     /// Whether it is a recruit that no router has reached lately. Its child would take half of the accounts out of service for good.
     pub(super) fn is_unreached_recruit(&self) -> bool {
-        let (cx, reached_at) = (&self.cx, self.routers.reached_at(false));
+        let (cx, reached_at) = (&self.cx, self.requests.routers.reached_at(false));
         cx.follows_parent()
             && cx.grid().routers > 0
             && reached_at.is_none_or(|at| cx.since(at) >= self.longest_silence_of_router())

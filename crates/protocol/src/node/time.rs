@@ -141,8 +141,9 @@ impl Node {
         let everywhere = shifted(self.schedule_time(now), -(self.cx.timing.skew_bound.as_nanos() as i64));
         let first_open =
             if Bug::ReleaseEarly.is_planted() { Slot::NEVER } else { schedule.slot_at(everywhere) };
-        self.sequencer.release_before(&mut self.cx, first_open);
-        self.sequencer
+        self.requests.sequencer.release_before(&mut self.cx, first_open);
+        self.requests
+            .sequencer
             .next_to_release()
             .map_or(never, |slot| now.monotonic + (schedule.end_of(slot) - everywhere))
     }
@@ -167,9 +168,9 @@ impl Node {
             self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())
         {
             let shown = configuration.schedule().slot_at(self.schedule_time(now));
-            self.sequencer.note_clock(shown);
+            self.requests.sequencer.note_clock(shown);
             if self.timekeeper.end_listening(&self.cx) && !Bug::TrustArrivalWhileListening.is_planted() {
-                self.sequencer.put_off_waiting(shown);
+                self.requests.sequencer.put_off_waiting(shown);
             }
         }
         // A small step back must not put off the slot for whose end the node has just woken.
