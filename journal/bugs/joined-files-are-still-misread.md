@@ -1,6 +1,6 @@
-# Joined files are still misread in four ways
+# Joined files were misread in four ways
 
-Severity: wrong money. Status: open. Date: 2027-01-10.
+Severity: wrong money. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** A second independent test of [the rules for doubtful files](../decisions/doubtful-files.md), on real processes, after [the first fixes](clear-misreads-three-kinds-of-columns.md).
 
@@ -13,9 +13,19 @@ Severity: wrong money. Status: open. Date: 2027-01-10.
 
 **Cause.** `Header::is_repeated_by` compares names by their letters and digits alone. It is asked only about a line with no number in a known column, and takes that for a header only if it has a known name. And only the file's last row is checked for a missing line ending, although every part has a last row.
 
-**Fix.** None was tried. The reader guesses where a part ends, and each added guess has left another case. The missing rule may be that it should not guess: any second header stops the command, and `--skip-errors` gives up no line that could be one. Several files could then be named in one command.
+**Fix.** The reader guessed where a part ends, and each added guess left another case. Now a file has one header. A line that may begin another file stops the command, and `--skip-errors` does not give it up. Every row has numbers in its required columns, so such a line is one that has none there, that names those columns, or that has a header's worth of words beyond a row's fields.
+
+| Option | Why not |
+| --- | --- |
+| Pass over a second header that is the same as the first. | A title may have run into the row above it, as in case 4. That row would have to be judged like a last row without an ending, which refuses nearly every file whose last column matters. |
+| Let `--skip-errors` give up no line with the wrong number of fields. | One merchant called `Ada, Ltd` would hold up a whole day's clearing, which is what the option is for. |
+| Let it give up no line with a letter in a required column. | The same for an amount of `n/a`, or a last line such as `Total,1350`. |
+| Take several files in one command. | It is not needed for safety, and each file has its own total, report and bookmark. |
+
+The fix costs users who join files on purpose a loop, and those whose files end in a line of plain text must remove it. Release 0.4's manual promised neither.
+One case remains that no reader can see: a part that is nothing but a title, which has run into the last value of the part before. The file is then the same as a sound one with that value.
 
 **What held.** The same test found exact balances for 80 randomly formatted files. All 56 pairs of padded references were posted once, across files, HTTP and steps. Of 58 clearing files without a last line ending, 49 were refused and 9 were posted correctly, and all 55 such files of accounts and cards were refused.
 Two runs of `clear` with 6,000 rows, beside 1,410 repeats over HTTP, left all 40 balances exact although a replica and one run were killed.
 
-**Test.** `files/second_header_loses_its_symbols.py`, `files/second_header_is_skipped_as_a_wrong_line.py` and `files/title_of_a_joined_file_runs_into_a_reference.py` are expected to fail.
+**Test.** `files/second_header_loses_its_symbols.py`, `files/second_header_is_skipped_as_a_wrong_line.py` and `files/title_of_a_joined_file_runs_into_a_reference.py` hold now. `files/joined_file_is_read_by_its_first_header.py` used to demand that an equal second header is passed over, and now demands that nothing is posted.

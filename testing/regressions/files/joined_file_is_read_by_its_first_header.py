@@ -1,7 +1,7 @@
 """Two files are joined, and the second has its columns in another order. The operator gives `--skip-errors` (CLEAR-2, IMP-3).
 
 Its header is no wrong line that can be given up, as the rows below it would go to other accounts. Each command must change nothing.
-A second header that is only spelled otherwise must be passed over.
+So must one whose second header is only spelled otherwise, as a title may have run into the row above it.
 """
 
 from pathlib import Path
@@ -33,4 +33,4 @@ found = [
     skip_errors("card,account\n4111111111111111,1\ncard,branch\n5555555555554444,100\n", "card", "import"),
     "unknown_card" in c.card(5555555555554444, "show").stdout,
 ]
-verdict(found == [(1, 0, 0), (0, 110, 0), (1, "unknown_account"), 1, True], f"the exit codes and the ledger were {found}")
+verdict(found == [(1, 0, 0), (1, 0, 0), (1, "unknown_account"), 1, True], f"the exit codes and the ledger were {found}")

@@ -3,7 +3,7 @@
 /// The columns that a reader uses. A file may have others, in any order.
 #[derive(Debug)]
 pub(crate) struct Columns {
-    /// The header needs exactly one name of each group.
+    /// The header needs exactly one name of each group. All of these columns hold numbers.
     pub required: &'static [&'static [&'static str]],
     /// Optional columns whose absence changes what a row does, so that a misspelling of one stops the command.
     pub weighty: &'static [&'static str],
@@ -22,6 +22,8 @@ pub(super) struct Header {
     names: Vec<String>,
     /// Where each known column is.
     places: Vec<(&'static str, usize)>,
+    required: &'static [&'static [&'static str]],
+    required_places: Vec<usize>,
 }
 
 impl Header {
@@ -29,8 +31,13 @@ impl Header {
         let names: Vec<_> = fields.map(|name| String::from_utf8_lossy(name).trim().to_owned()).collect();
         let all = columns.required.iter().chain([&columns.weighty, &columns.optional]).copied().flatten();
         let known = |name| all.clone().copied().find(|known| letters(known) == letters(name));
-        let places = names.iter().zip(0..).filter_map(|(name, place)| Some((known(name)?, place))).collect();
-        Self { names, places }
+        let places =
+            Vec::from_iter(names.iter().zip(0..).filter_map(|(name, place)| Some((known(name)?, place))));
+        let required = columns.required;
+        let is_required = |column| required.iter().any(|group| group.contains(column));
+        let required_places =
+            places.iter().filter(|(column, _)| is_required(column)).map(|&(_, place)| place).collect();
+        Self { names, places, required, required_places }
     }
 
     pub fn width(&self) -> usize {
@@ -66,13 +73,15 @@ impl Header {
         Ok(UnusedColumns(unused.collect()))
     }
 
-    /// Whether a line without numbers is this header in some spelling, or another one. `None` if it names none of its columns.
-    pub fn is_repeated_by<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> Option<bool> {
-        let mut names = Vec::from_iter(fields.map(|name| letters(&String::from_utf8_lossy(name))));
-        let is_header = self.places.iter().any(|(column, _)| names.contains(&letters(column)));
-        while names.len() > self.named_width() && names.pop_if(|name| name.is_empty()).is_some() {}
-        let own = self.names[..self.named_width()].iter().map(|name| letters(name));
-        is_header.then(|| own.eq(names))
+    /// Where the columns are in which every row has a number.
+    pub fn required_places(&self) -> &[usize] {
+        &self.required_places
+    }
+
+    /// Whether another line names the required columns too.
+    pub fn is_rivalled_by<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> bool {
+        let names = Vec::from_iter(fields.map(|name| letters(&String::from_utf8_lossy(name))));
+        self.required.iter().all(|group| group.iter().any(|column| names.contains(&letters(column))))
     }
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {

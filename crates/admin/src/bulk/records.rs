@@ -2,6 +2,7 @@
 //!
 //! The header decides how the file is read: it is the first line that has the required columns, by any of the separators. No column
 //! needs a line break, and a stray quote would hide the rows behind it in one field, so a row is always one line.
+//! A file has one header. Nothing shows for certain where one of two joined files ends, so they are refused.
 
 use std::io::{BufRead, BufReader, Chain, Cursor, Empty, Read};
 use std::str::FromStr;
@@ -104,7 +105,7 @@ impl<R: Read> Records<R> {
         self.header.place_of(name).is_some()
     }
 
-    /// Moves to the next row, and returns its line. Empty rows are none, and nor is the header of a file that was appended.
+    /// Moves to the next row, and returns its line. Empty rows are none.
     pub fn advance(&mut self) -> anyhow::Result<Option<Line>> {
         while self.read_line()? {
             if !self.fields.split(&self.text) {
@@ -114,26 +115,31 @@ impl<R: Read> Records<R> {
                     self.line.0
                 );
             }
-            if !self.fields.is_blank() && !self.repeats_header()? {
+            if !self.fields.is_blank() {
+                ensure!(
+                    !self.may_be_a_seam(),
+                    "line {} is no row, and may be a second header or title; if files were joined, give each to a command of its own, \
+                     and otherwise correct or remove the line",
+                    self.line.0
+                );
                 return Ok(Some(self.line));
             }
         }
         Ok(None)
     }
 
-    /// Fails at a header with other columns. It is no malformed row that could be skipped, as those below it would be misread.
-    fn repeats_header(&self) -> anyhow::Result<bool> {
-        let is_number = |field: &[u8]| !field.is_empty() && field.iter().all(u8::is_ascii_digit);
-        if self.header.known_places().any(|place| is_number(self.fields.get(place).trim_ascii())) {
-            return Ok(false);
-        }
-        let is_repeated = self.header.is_repeated_by(self.fields.iter());
-        ensure!(
-            is_repeated != Some(false),
-            "line {} is a second header, with other columns than the first; give each part a file of its own",
-            self.line.0
-        );
-        Ok(is_repeated.is_some())
+    /// Whether another file may begin in the present line. That is no malformed row which could be skipped: the rows below it may
+    /// have other columns, and its title may have run into the last value above it.
+    fn may_be_a_seam(&self) -> bool {
+        let named = self.header.named_width();
+        let is_word = |field: &[u8]| !field.trim_ascii().is_empty() && !looks_like_a_number(field);
+        let has_run_into_a_header =
+            self.fields.count >= 2 * named - 1 && self.fields.iter().skip(named).any(is_word);
+        let required = self.header.required_places();
+        let numbers = required.iter().filter(|&&place| looks_like_a_number(self.fields.get(place))).count();
+        has_run_into_a_header
+            || numbers == 0
+            || numbers < required.len() && self.header.is_rivalled_by(self.fields.iter())
     }
 
     /// The present row, if it has no line ending and a cut may have changed it. The first pass over a file must ask.
@@ -260,6 +266,13 @@ impl<R: Read> Records<R> {
     }
 }
 
+/// Whether `field` is a number in some spelling, such as `12.50` or `7.4E+22`, and so no column's name.
+fn looks_like_a_number(field: &[u8]) -> bool {
+    let field = field.trim_ascii();
+    field.iter().any(u8::is_ascii_digit)
+        && field.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'+'..=b'.' | b' ' | b'E'))
+}
+
 /// Returns the header's line and separator. Failing that, the error is about the line that is most like a header.
 fn find_header(head: &[u8], ending: u8, columns: &Columns) -> anyhow::Result<(Line, u8, Header)> {
     ensure!(
@@ -371,8 +384,7 @@ mod tests {
             ("\u{feff}\"Amount\", ACCOUNT ,Card holder\n\"100\",7,\"Ada, \"\"A\"\"\"\n", "2:7:100"),
             ("sep=;\nMonday's 12\" file, by account;\n;\naccount;amount\n;\n\n7;100\n ; \n", "7:7:100"),
             (",account,amount,,\n0,7,100,,\n1,8,5\n", "2:7:100 3:8:5"),
-            ("account,amount\n7,100\naccount,amount\n8,5\n", "2:7:100 4:8:5"),
-            ("account,amount\n7,100\n\u{feff}Account,AMOUNT,\n8,5\n", "2:7:100 4:8:5"),
+            ("account,amount,note\n7,n/a,card\nTotal,12.50\n8,5,Ada, Ltd\n", "2:7:n/a 3:? 4:?"),
             ("account,amount\n", ""),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
@@ -468,6 +480,30 @@ mod tests {
     }
 
     #[test]
+    fn joined_files_are_refused_however_they_meet() {
+        let seconds = [
+            "account,amount,note\n8,5,\n",
+            "\u{feff}Amount,ACCOUNT,note\n5,8,\n",
+            "\"sum\",\"holder\",\"text\"\n5,8,\n",
+            "2026,amount,card\n1,5,4111111111111111\n",
+            ",amount,account\n0,5,8\n",
+            "Tuesday\naccount,amount,note\n8,5,\n",
+            "20270110\naccount,amount,note\n",
+            "amount;account;note\n5;8;\n",
+        ];
+        for first in ["7,100,a\n", "7,100,a", "7,100,", "7,100,\"a\""] {
+            for second in seconds {
+                let text = format!("account,amount,note\n{first}{second}");
+                let error = read(&text).expect_err(&text).to_string();
+                assert!(
+                    error.contains("may be a second header") && !error.contains("4111"),
+                    "{text:?}: {error}"
+                );
+            }
+        }
+    }
+
+    #[test]
     fn an_error_names_its_cause() {
         let utf16: Vec<_> = "\u{feff}account,amount\n".encode_utf16().flat_map(u16::to_le_bytes).collect();
         assert!(read(utf16).unwrap_err().to_string().contains("UTF-16"));
@@ -482,8 +518,6 @@ mod tests {
             ("account,amount,hold_id\n", "looks like `hold`"),
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
-            ("account,amount\n7,100\namount,account\n5,8\n", "line 3 is a second header"),
-            ("account,amount\n7,100\ncard,amount\n4111111111111111,5\n", "line 3 is a second header"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
             (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),
