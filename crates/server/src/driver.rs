@@ -27,7 +27,7 @@ use crate::inbox::{self, Input, Order};
 use crate::keys::{Keys, Need};
 use crate::ledger_thread::LedgerThread;
 use crate::members::{Life, Members};
-use crate::monitor::ReportPublisher;
+use crate::monitor::{ReportPublisher, Stopwatch};
 use crate::open_calls::OpenCalls;
 use crate::{NodeError, events};
 
@@ -75,6 +75,7 @@ pub(crate) struct Driver {
     next_look_at_disks: Moment,
     afterward: AfterDrain,
     timings: Timings,
+    stopwatch: Stopwatch,
 }
 
 impl Driver {
@@ -101,6 +102,7 @@ impl Driver {
             next_look_at_disks: Moment(0),
             afterward: AfterDrain::Exit,
             timings: Timings::default(),
+            stopwatch: Stopwatch::default(),
         }
     }
 
@@ -408,7 +410,11 @@ impl Driver {
             outcomes,
             router: self.outside.router.stats(),
             datagrams: self.outside.datagrams.stats(),
-            timings: Timings { answer: self.outside.router.latencies(), ..self.timings.clone() },
+            timings: Timings {
+                answer: self.outside.router.latencies(),
+                stages: self.stopwatch.stages(self.outside.router.stages()),
+                ..self.timings.clone()
+            },
             faults: self.faults.clone(),
             lacks_revocation_list: false,
             earlier_corruption: self.process.earlier_corruption(),
@@ -433,7 +439,10 @@ impl router::Driver for Driver {
             let Ok(input) = self.outside.inputs.try_recv() else { break };
             self.handle(input)?;
         }
-        self.outside.router.take_parcels(|parcel, commands| self.process.handle_parcel(parcel, commands));
+        self.outside.router.take_parcels(|parcel, commands| {
+            self.stopwatch.note_parcel(parcel.ticket, || self.clock.monotonic());
+            self.process.handle_parcel(parcel, commands);
+        });
         let now = self.hear_peers();
         self.take_back_ledger(now);
         self.watch_disks(now);
@@ -497,12 +506,16 @@ impl router::Driver for Driver {
     fn answer(&mut self) -> Result<(), NodeError> {
         self.outside.datagrams.flush(|peer, need| self.outside.keys.request(peer, need));
         self.process.poll_verdicts(|verdict, results| match verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
-            true => self.outside.router.answer(verdict, results),
+            true => {
+                self.stopwatch.note_verdict(verdict, results);
+                self.outside.router.answer(verdict, results)
+            }
             false => {
                 verdict.answers(results).for_each(|answer| self.barriers.answer(verdict.ticket, &answer))
             }
         });
         let (intake, later) = (self.process.next_intake(), self.clock.monotonic());
+        self.stopwatch.watch(self.process.replica(), self.now, later);
         if intake > later {
             self.outside.router.expect_requests_in(intake - later);
         }

@@ -75,6 +75,9 @@ fn the_metrics_follow_payments_and_a_failover() {
         "idempotency_entries",
         "seals_total",
         "sync_seconds_count",
+        r#"stage_seconds_count{stage="slot"}"#,
+        r#"stage_seconds_count{stage="agreement"}"#,
+        r#"stage_seconds_count{stage="reply"}"#,
     ] {
         eventually(name, || (metric(&harness, R1S0, name) >= 1.0).then_some(()));
     }

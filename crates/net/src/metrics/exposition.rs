@@ -52,13 +52,22 @@ impl Exposition {
 
     /// Durations, in seconds.
     pub fn histogram(&mut self, name: &str, help: &str, histogram: &Histogram, resolution: Resolution) {
-        self.describe(name, help, "histogram");
+        self.histograms(name, help).distribution(&[], histogram, resolution);
+    }
+
+    /// Begins a histogram with labels. Each [`distribution`](Self::distribution) that follows belongs to it.
+    pub fn histograms(&mut self, name: &str, help: &str) -> &mut Self {
+        self.describe(name, help, "histogram")
+    }
+
+    /// The durations with these labels.
+    pub fn distribution(&mut self, labels: &[(&str, &str)], histogram: &Histogram, resolution: Resolution) {
         for (bound, count) in histogram.cumulative(resolution) {
             let bound = if bound.is_finite() { bound.to_string() } else { "+Inf".to_owned() };
-            self.line("_bucket", &[("le", &bound)], count);
+            self.line("_bucket", &[labels, &[("le", &bound)]].concat(), count);
         }
-        self.line("_sum", &[], histogram.total().as_secs_f64());
-        self.line("_count", &[], histogram.count());
+        self.line("_sum", labels, histogram.total().as_secs_f64());
+        self.line("_count", labels, histogram.count());
     }
 
     /// What every kind of process says of its release, and of the version in use.

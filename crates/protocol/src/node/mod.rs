@@ -17,6 +17,7 @@ mod routers;
 mod senders;
 mod sites;
 mod split;
+mod stages;
 mod standby;
 #[cfg(test)]
 mod tests;

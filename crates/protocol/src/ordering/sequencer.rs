@@ -226,6 +226,16 @@ impl Sequencer {
         self.queues.is_empty()
     }
 
+    pub fn newest_frame(&self) -> Option<Slot> {
+        self.frames.back().map(|frame| frame.slot)
+    }
+
+    /// Whether the frame of `slot` has this replica's results, unless it is answered or given up.
+    pub fn has_results(&self, slot: Slot) -> Option<bool> {
+        let index = self.frames.binary_search_by_key(&slot, |frame| frame.slot).ok()?;
+        Some(self.frames[index].results.is_some())
+    }
+
     /// Once a slot. Whether routers want more than the shard can do, or more waits for a frame than one can carry, as when
     /// accounts are opened in bulk. `late` are the members that its replica has long been waiting for.
     pub fn is_overloaded(&mut self, cx: &Context, late: ReplicaSet) -> bool {

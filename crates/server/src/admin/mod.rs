@@ -27,6 +27,7 @@ pub use self::lineup::Lineup;
 pub use self::reach::unreached_voters;
 pub use self::shards::Shards;
 pub use crate::datagrams::DatagramStats;
+pub use crate::monitor::Stages;
 
 /// A node answers within a slot or two, even while it recovers. One that takes this long is frozen or gone.
 pub const CALL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -201,6 +202,9 @@ pub struct Timings {
     /// Applying one run of entries on the ledger thread.
     #[serde(default)]
     pub apply: Histogram,
+    /// Each stage of a request.
+    #[serde(default)]
+    pub stages: Stages,
 }
 
 /// What a replica has to grow into.

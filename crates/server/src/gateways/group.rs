@@ -3,7 +3,7 @@
 use std::net::UdpSocket;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, mem};
 
 use crossbeam_channel::Receiver;
@@ -21,6 +21,8 @@ pub struct Queues {
     pub requests: BundleSender<Parcel>,
     pub answers: BundleReceiver<Verdict>,
     pub wake_core: Arc<dyn Fn() + Send + Sync>,
+    /// When the core sent the oldest of the answers that are on their way out.
+    pub answered_at: Option<Instant>,
 }
 
 impl CoreQueues for Queues {
@@ -36,7 +38,7 @@ impl CoreQueues for Queues {
 
     #[inline]
     fn take_verdicts(&mut self, handle: impl FnMut(Verdict, &[u8])) {
-        self.answers.take(handle);
+        self.answered_at = self.answered_at.or(self.answers.take(handle));
     }
 }
 
@@ -99,6 +101,11 @@ impl Group {
             // The core's queue was full, and the core does not say when it has space again.
             wait.min(Sessions::<TlsStream>::POLL_EVERY)
         }
+    }
+
+    /// When the core sent the oldest of the answers that have left since the last call.
+    pub fn take_answered_at(&mut self) -> Option<Instant> {
+        self.queues.answered_at.take()
     }
 
     /// Returns whether any stream has news.

@@ -2,6 +2,7 @@
 //! memory that is reused.
 
 use std::mem;
+use std::time::Instant;
 
 use crossbeam_channel::{Receiver, Sender};
 use router::Bundle;
@@ -24,7 +25,7 @@ pub fn channel<L>() -> (BundleSender<L>, BundleReceiver<L>) {
 #[derive(Debug)]
 pub struct BundleSender<L> {
     bundle: Bundle<L>,
-    queue: Sender<Bundle<L>>,
+    queue: Sender<(Bundle<L>, Instant)>,
     spares: Receiver<Bundle<L>>,
 }
 
@@ -38,9 +39,9 @@ impl<L: Copy> BundleSender<L> {
         if self.is_empty() {
             return false;
         }
-        self.bundle = match self.queue.try_send(mem::take(&mut self.bundle)) {
+        self.bundle = match self.queue.try_send((mem::take(&mut self.bundle), Instant::now())) {
             Ok(()) => self.spares.try_recv().unwrap_or_default(),
-            Err(unsent) => unsent.into_inner(),
+            Err(unsent) => unsent.into_inner().0,
         };
         true
     }
@@ -57,19 +58,22 @@ impl<L: Copy> BundleSender<L> {
 /// The receiving end.
 #[derive(Debug)]
 pub struct BundleReceiver<L> {
-    queue: Receiver<Bundle<L>>,
+    queue: Receiver<(Bundle<L>, Instant)>,
     spares: Sender<Bundle<L>>,
 }
 
 impl<L: Copy> BundleReceiver<L> {
-    /// Shows `read` all that is waiting now. What arrives meanwhile is left for the next call.
+    /// Shows `read` all that is waiting now, and returns since when. What arrives meanwhile is left for the next call.
     #[inline]
-    pub fn take(&self, mut read: impl FnMut(L, &[u8])) {
-        for mut bundle in self.queue.try_iter().take(self.queue.len()) {
+    pub fn take(&self, mut read: impl FnMut(L, &[u8])) -> Option<Instant> {
+        let mut oldest = None;
+        for (mut bundle, sent) in self.queue.try_iter().take(self.queue.len()) {
+            oldest.get_or_insert(sent);
             bundle.drain(&mut read);
             if bundle.capacity() < LARGE_BYTES {
                 let _ = self.spares.try_send(bundle);
             }
         }
+        oldest
     }
 }

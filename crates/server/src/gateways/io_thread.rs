@@ -48,10 +48,16 @@ impl IoThread {
     /// Serves `groups` for as long as the crew has this `size`.
     fn serve(&self, groups: &mut [MutexGuard<'_, Group>], size: usize, timer: &mut ReadTimer) {
         let (mut timesheet, mut must_read) = (Timesheet::new(size, self.common.now()), true);
+        let mut last_read = self.common.now();
         while !self.common.is_closed() && self.crew().size() == size {
             let start = self.common.now();
             if must_read || timer.is_due(start) {
                 let had_input = groups.iter_mut().fold(false, |any, group| any | group.read(start));
+                if had_input {
+                    // A thread that watches its sockets reads at once.
+                    self.common.stages.note_read(timer.due().map_or(Duration::ZERO, |_| start - last_read));
+                }
+                last_read = start;
                 timer.note_read(start..self.common.now(), had_input, self.common.intake());
             }
             let timeout = self.answer(groups, timer);
@@ -68,6 +74,9 @@ impl IoThread {
             if !has_time() {
                 groups.rotate_left(place + 1);
                 return Duration::ZERO;
+            }
+            if let Some(answered_at) = groups[place].take_answered_at() {
+                self.common.stages.reply.record(answered_at.elapsed(), 1);
             }
         }
         timeout

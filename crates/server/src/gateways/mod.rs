@@ -40,6 +40,7 @@ use self::crew::Crew;
 use self::group::{Group, Queues};
 use self::handoff::{BundleReceiver, BundleSender};
 use self::io_thread::IoThread;
+use crate::monitor::RouterStages;
 
 /// New connections that may wait for one group. More wait in the listener's backlog.
 const QUEUED_ARRIVALS: usize = 256;
@@ -81,6 +82,7 @@ struct Common {
     is_closed: AtomicBool,
     /// When the core next takes requests, as it last said.
     intake: AtomicU64,
+    stages: RouterStages,
 }
 
 impl Common {
@@ -128,13 +130,19 @@ pub fn open_with_limits(
         origin: Instant::now(),
         is_closed: false.into(),
         intake: 0.into(),
+        stages: RouterStages::default(),
     });
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
     let (mut groups, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for number in 0..config.threads as u8 {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
-        let queues = Queues { requests: give_requests, answers: take_answers, wake_core: Arc::clone(&wake) };
+        let queues = Queues {
+            requests: give_requests,
+            answers: take_answers,
+            wake_core: Arc::clone(&wake),
+            answered_at: None,
+        };
         groups.push(Mutex::new(Group::new(
             number,
             Arc::clone(&common.shared),
@@ -205,7 +213,9 @@ struct GroupChannels {
 impl RouterHandle {
     /// Passes on the requests that have been admitted. Each of their tickets must come back to `answer` exactly once.
     pub fn take_parcels(&mut self, mut sink: impl FnMut(Parcel, &[u8])) {
-        self.groups.iter().for_each(|group| group.requests.take(&mut sink));
+        for sent in self.groups.iter().filter_map(|group| group.requests.take(&mut sink)) {
+            self.common.stages.handover.record(sent.elapsed(), 1);
+        }
     }
 
     /// Keeps a verdict and its results for the next `flush`.
@@ -253,6 +263,10 @@ impl RouterHandle {
     /// How the router is doing.
     pub fn stats(&self) -> RouterStats {
         self.common.shared.stats()
+    }
+
+    pub(crate) fn stages(&self) -> &RouterStages {
+        &self.common.stages
     }
 
     /// How long each admitted request was here: from when it was read until its whole batch was answered.

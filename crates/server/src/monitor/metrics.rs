@@ -198,6 +198,10 @@ impl Subject<'_> {
         }
         let help = "From reading a request until its batch is answered";
         page.histogram("answer_seconds", help, &timings.answer, Resolution::Fine);
+        page.histograms("stage_seconds", "Each stage of a request in this process, sampled");
+        for (stage, histogram) in timings.stages.all() {
+            page.distribution(&[("stage", stage)], histogram, Resolution::Coarse);
+        }
     }
 
     fn forwarding(&self, page: &mut Exposition) {

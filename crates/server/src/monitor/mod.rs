@@ -8,6 +8,7 @@ mod latest_report;
 mod metrics;
 mod page;
 mod sites;
+mod stages;
 
 use std::net::TcpListener;
 
@@ -23,6 +24,8 @@ use self::arbiter_probe::ArbiterProbe;
 pub(crate) use self::latest_report::ReportPublisher;
 use self::latest_report::ReportReader;
 use self::metrics::Subject;
+pub use self::stages::Stages;
+pub(crate) use self::stages::{RouterStages, Stopwatch};
 use crate::admin::ProcessReport;
 use crate::directory::Directory;
 use crate::{NodeError, threads};

@@ -7,7 +7,7 @@ use std::time::Instant;
 
 use net::metrics::Histogram;
 use serde::Serialize;
-use server::admin::NodeReport;
+use server::admin::{NodeReport, Stages};
 
 use crate::bench::sample::{NodeSample, Sample, Spent, Threads};
 use crate::bench::units::{Bytes, Count, ratio};
@@ -40,6 +40,7 @@ impl fmt::Display for Cores {
 #[derive(Clone, Copy, Debug, Default, Serialize)]
 struct Spread {
     count: u64,
+    mean_ms: f64,
     p50_ms: f64,
     p99_ms: f64,
     p999_ms: f64,
@@ -83,6 +84,10 @@ pub(crate) struct Usage {
     replies_per_s: f64,
     /// From when a router read a request until all of its batch was answered.
     inside: Spread,
+    /// In the order in which a request passes them.
+    stages: Vec<(&'static str, Spread)>,
+    /// One loan of the ledger.
+    loan: Spread,
     sync: Spread,
     core_iteration: Spread,
     /// How long after a deadline the core thread woke.
@@ -118,7 +123,8 @@ impl<'a> Series<'a> {
         }
         let [p50_ms, p99_ms, p999_ms, max_ms] =
             [0.5, 0.99, 0.999, 1.0].map(|share| all.quantile(share) * 1e3);
-        Spread { count: all.count(), p50_ms, p99_ms, p999_ms, max_ms }
+        let mean_ms = ratio(all.total().as_secs_f64() * 1e3, all.count() as f64);
+        Spread { count: all.count(), mean_ms, p50_ms, p99_ms, p999_ms, max_ms }
     }
 
     fn most_by_third(self, level: impl Fn(&Sample) -> u64) -> [u64; 3] {
@@ -174,6 +180,12 @@ impl Usage {
             replies_per_s: series.growth(|report| report.router.datagrams_sent + report.router.writes) as f64
                 / seconds,
             inside: series.spread(|report| &report.timings.answer),
+            stages: (Stages::default().all().iter().enumerate())
+                .map(|(place, &(name, _))| {
+                    (name, series.spread(|report| report.timings.stages.all()[place].1))
+                })
+                .collect(),
+            loan: series.spread(|report| &report.timings.apply),
             sync: series.spread(|report| &report.timings.sync),
             core_iteration: series.spread(|report| &report.timings.iteration),
             core_lateness: series.spread(|report| &report.timings.lateness),
@@ -241,6 +253,10 @@ impl Usage {
         if self.messages_per_s > 0.0 {
             let [messages, replies] = [self.messages_per_s, self.replies_per_s].map(Count);
             writeln!(f, "routers   {messages} messages/s in, {replies} out; inside {}", self.inside)?;
+            let brief = |(name, it): &(_, Spread)| format!("{name} {:.2}/{:.1}", it.mean_ms, it.p99_ms);
+            let stages: Vec<_> = self.stages.iter().map(brief).collect();
+            let wholes = [("inside", self.inside), ("a loan", self.loan)].each_ref().map(brief);
+            writeln!(f, "stages    {}; {} (mean/p99 ms)", stages.join(", "), wholes.join(", "))?;
         }
         writeln!(f, "syncs     {}", self.sync)?;
         writeln!(f, "core      iterations {}; late {}", self.core_iteration, self.core_lateness)
