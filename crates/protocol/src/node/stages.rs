@@ -7,12 +7,13 @@ use super::Node;
 impl Node {
     /// The slot of the last frame that has yet to be answered.
     pub fn newest_frame(&self) -> Option<Slot> {
-        self.sequencer.newest_frame()
+        self.requests.sequencer.newest_frame()
     }
 
     /// How many of these the frame of `slot` has behind it, in this order: it is merged, applied, synced here, and answered.
     pub fn stages_done(&self, slot: Slot) -> usize {
-        let Some((has_results, replica)) = self.sequencer.has_results(slot).zip(self.shard_state.replica())
+        let Some((has_results, replica)) =
+            self.requests.sequencer.has_results(slot).zip(self.shard_state.replica())
         else {
             return 4;
         };
