@@ -17,7 +17,7 @@ The steps were wrong too. Holds expire without gateways, so on a real ledger tha
 it had yet to read before the backup's slot. The developer of this fix saw that on real processes; the reader's own bookmark is refused, as it should be. The changelog and the runbook now let the archiver and the
 readers get past the backup first. A restore that finds a gap says so while the old cluster can still close it.
 
-**Test.** `an_archiver_that_caught_up_and_stopped_before_the_backup_leaves_no_gap` and `a_loss_after_the_archivers_end_leaves_a_gap_only_for_a_backup_that_has_the_lost_change`. True gaps are in
+**Test.** `an_archiver_that_caught_up_and_stopped_before_the_backup_leaves_no_gap` and `a_loss_after_the_archivers_end_leaves_a_gap_only_if_a_backup_with_the_lost_change_is_gone`. True gaps are in
 `a_change_between_the_archivers_end_and_the_backup_is_a_gap_unless_the_old_cluster_closes_it` and `reads_and_retries_leave_a_backup_unchanged_unless_a_hold_expires_or_a_checkpoint_hides_them`.
 
 **Cost.** If the archive is behind the backup, the command that leaves the notice rebuilds each shard once more, one at a time, as `backup --verify` does. The notice has one more field.

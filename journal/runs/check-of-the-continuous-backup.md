@@ -31,7 +31,7 @@ A first try of run 5 gave no moment at all, while the machine's disk stalled for
 - [A cut took a leap of the wall clocks for ledger time](../bugs/cut-takes-a-leap-for-ledger-time.md). Fixed.
 - [The moments just after a split were called damaged](../bugs/moment-just-after-a-split-is-called-damaged.md). Fixed.
 - [The follower forgot an archive that was away](../bugs/follower-forgets-an-archive-that-is-away.md). Fixed.
-- [A restore does not give the archive back what is in `lost/`](../bugs/restore-leaves-lost-changes-out-of-the-archive.md). Open.
+- [A restore does not give the archive back what is in `lost/`](../bugs/restore-leaves-lost-changes-out-of-the-archive.md). Fixed later.
 - The manual promised an earlier moment after the loss of any file. Without `continuous` there is none, and without a split's marker none after that split. It also promised the answers of an accepted loss in every moment
   before the acceptance, but they are only in those before the shard stopped. It now says both.
 - Release 0.4 called a backup "damaged" if some checkpoint had a calendar, as the manifest's format was the same. Such a backup now has format 11, which 0.4 says that it cannot read. `split_readers` showed it too.

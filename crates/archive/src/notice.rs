@@ -65,6 +65,9 @@ pub struct BackupHistory {
     /// It is known to have no change after this slot.
     #[serde(default)]
     pub unchanged_after: Option<Slot>,
+    /// Where the restore found it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub place: Option<String>,
 }
 
 impl BackupHistory {

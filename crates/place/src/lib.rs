@@ -124,6 +124,16 @@ impl Place {
         Self { faults: Some(faults), ..self }
     }
 
+    /// Its name for a process in any working folder.
+    pub fn full_name(&self) -> String {
+        match &self.kind {
+            Kind::Folder(Folder { path, .. }) => {
+                std::path::absolute(path).as_ref().unwrap_or(path).display().to_string()
+            }
+            Kind::Bucket(_) => self.name.clone(),
+        }
+    }
+
     /// Whether `name` is another spelling of this place.
     pub fn is_called(&self, name: &str) -> bool {
         let real = |path: &Path| path.canonicalize().ok();

@@ -4,10 +4,10 @@
 
 use std::collections::BTreeSet;
 
-use archive::{ArchiveError, Filling, Limits, Writer};
+use archive::{ArchiveError, BackupHistory, Filling, Limits, Writer};
 use ledger::Trail;
 use types::feed::Block;
-use types::{ShardId, Slot};
+use types::{ClusterId, ShardId, Slot};
 
 use crate::backup::{Backup, BackupError, Place, Summary};
 
@@ -15,6 +15,24 @@ use crate::backup::{Backup, BackupError, Place, Summary};
 const MOST_TRIES: usize = 5;
 
 impl Backup {
+    /// What an archive must know of it. This reads the logs, unless they have been replayed.
+    pub fn history(&self) -> Result<BackupHistory, BackupError> {
+        let &Summary { cluster, slot, settings, .. } = self.summary();
+        Ok(BackupHistory {
+            cluster,
+            slot,
+            lineages: self.lineages()?.unwrap_or_default(),
+            children: self.summary().shards().skip(settings.shards.into()).collect(),
+            unchanged_after: None,
+            place: Some(self.place.full_name()),
+        })
+    }
+
+    /// Cuts an archive back, if it has gone another way than this backup, from which the cluster `restored` comes.
+    pub fn make_room(&self, archive: &Writer, restored: ClusterId) -> Result<(), BackupError> {
+        Ok(archive.rewind(restored, &self.history()?, self.summary().shard_map.splits())?)
+    }
+
     /// Adds what it can to the archive at `place`, if that is of the backup's cluster.
     pub fn fill(&self, place: &Place) -> Result<(), BackupError> {
         let &Summary { cluster, slot, .. } = self.summary();
@@ -45,7 +63,9 @@ impl Backup {
             None => "the backup's log does not reach back to there",
             Some((filling, lineage)) => match filling.commit(self.summary().slot, &lineage)? {
                 true => return Ok(()),
-                false => "the backup is of another history",
+                false => {
+                    "the backup is of another history, which only `clockwork archive --after-restore` can take up"
+                }
             },
         };
         tracing::warn!("the archive of shard {} still ends at slot {end}, as {why_not}", shard.0);

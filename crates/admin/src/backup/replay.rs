@@ -25,7 +25,7 @@ const SPARED_PART: u64 = 16;
 /// A finished backup, of which only the manifest has been checked.
 #[derive(Debug)]
 pub struct Backup {
-    place: Place,
+    pub(super) place: Place,
     contents: Contents,
     summary: Summary,
     /// If it is one moment of a continuous backup, this finds the files.

@@ -4,6 +4,7 @@
 //! passes it through a [`Sieve`]. So lookups are right from that one commit on, and only the files that queries read need a repair.
 
 mod earlier;
+mod forebears;
 mod tracks;
 
 use std::collections::BTreeSet;
@@ -17,6 +18,7 @@ use types::{ClusterId, Origin, ShardId, Slot, Split, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::earlier::{expect_mark, mark, read_earlier};
+use self::forebears::Forebear;
 pub use self::tracks::{Birth, Track};
 use crate::entry::{Entry, IMPOSSIBLE, Role, Span};
 use crate::error::damaged;
@@ -50,6 +52,12 @@ pub struct Manifest {
     pub splits: Vec<Split>,
     /// The backups through which the cluster descends from the archive's first, oldest first.
     pub origins: Vec<Origin>,
+    /// What it had of the latest of those backups' clusters, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub forebears: Vec<Forebear>,
+    /// It has been cut back to be filled from a backup. An archiver that is killed meanwhile leaves the filling to the next.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_rewound: bool,
     /// The slots in which some shard has had another history than the archive's.
     pub given_up: Vec<Span<Slot>>,
     /// Rises with each loss.
@@ -168,6 +176,7 @@ impl Manifest {
 
     fn checked(self, name: &str) -> Result<Self> {
         let is_possible = self.has_possible_tracks()
+            && self.has_possible_forebears()
             && self.losses.iter().all(|(loss, _)| loss.kept < Slot::NEVER)
             && self.generation < u32::MAX / 2
             && self.number.max(self.term) < u64::MAX / 2

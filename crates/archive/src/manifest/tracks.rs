@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use types::feed::OpenGap;
-use types::{Grid, Lineage, ShardId, ShardSet, Slot, Split, UnixTime};
+use types::{Branch, Grid, Lineage, ShardId, ShardSet, Slot, Split, UnixTime};
 
 use super::{FORMAT_WITH_SPLITS, Manifest};
 use crate::{ArchiveError, Result};
@@ -45,6 +45,14 @@ impl Track {
         Self { unconfirmed_through, clock_gap, ..Self::starting_at(first) }
     }
 
+    /// What is left of it if the changes after slot `kept` are given up.
+    pub fn cut_back_to(self, kept: Slot) -> Self {
+        let branches = self.lineage.branches().filter(|branch| branch.first.slot <= kept);
+        let lineage = branches.map(|it| Branch { through: it.through.min(kept), ..it }).collect();
+        let unconfirmed_through = self.unconfirmed_through.min(kept);
+        Self { slot: self.slot.min(kept), time: UnixTime(0), lineage, unconfirmed_through, ..self }
+    }
+
     /// What the wall clocks said in its slot.
     pub fn wall(&self) -> UnixTime {
         self.clock_gap.filter(|_| self.time > UnixTime(0)).map_or(self.time, |gap| gap.wall)
@@ -69,6 +77,11 @@ impl Manifest {
 
     pub fn shards_and_tracks(&self) -> impl Iterator<Item = (ShardId, &Track)> {
         self.shards().zip(&self.tracks)
+    }
+
+    /// The tracks of the shards that existed in `slot`.
+    pub fn tracks_in(&self, slot: Slot) -> impl Iterator<Item = (ShardId, &Track)> {
+        self.shards_and_tracks().filter(move |&(shard, _)| self.born_after(shard) < slot)
     }
 
     pub fn track(&self, shard: ShardId) -> Option<&Track> {
@@ -96,6 +109,16 @@ impl Manifest {
                 self.tracks.push(track);
                 (self.format, self.term) = (self.format.max(FORMAT_WITH_SPLITS), self.term + 1);
             }
+        }
+    }
+
+    /// Drops the other children, with their tracks.
+    pub fn retain_children(&mut self, is_kept: impl Fn(&Split) -> bool) {
+        let tracks = self.tracks.split_off(self.first_shards());
+        let children = std::mem::take(&mut self.splits).into_iter().zip(tracks);
+        for (split, track) in children.filter(|(split, _)| is_kept(split)) {
+            self.splits.push(split);
+            self.tracks.push(track);
         }
     }
 

@@ -18,6 +18,7 @@ mod mending;
 mod merges;
 mod publish;
 mod restore;
+mod rewinding;
 mod salvage;
 mod shard;
 #[cfg(test)]

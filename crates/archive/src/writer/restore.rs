@@ -4,6 +4,7 @@ use client::feed::Sources;
 use place::Place;
 use types::{ClusterId, Lineage, Origin, ShardId, Slot, UnixTime};
 
+use super::rewinding::has_every_entry;
 use super::shard::last_common_slot;
 use super::work::Work;
 use super::{Limits, Options, Writer};
@@ -64,12 +65,12 @@ impl Work<'_> {
             if manifest.cluster != cluster {
                 manifest.archivers.clear();
             }
-            let Manifest { tracks, origins, given_up, generation, losses, .. } = after.clone();
+            let Manifest { tracks, origins, forebears, given_up, generation, losses, .. } = after.clone();
             (manifest.cluster, manifest.tracks, manifest.term) = (cluster, tracks, manifest.term + 1);
             manifest.splits.clear();
             manifest.add_children(&born);
-            (manifest.origins, manifest.given_up) = (origins, given_up);
-            (manifest.generation, manifest.losses) = (generation, losses);
+            (manifest.origins, manifest.forebears, manifest.given_up) = (origins, forebears, given_up);
+            (manifest.generation, manifest.losses, manifest.is_rewound) = (generation, losses, false);
             Ok(true)
         })
         .map(drop)
@@ -96,7 +97,7 @@ fn first_slot(sources: &Sources, options: Options) -> Result<Slot> {
     Ok(oldest)
 }
 
-fn origin_of(sources: &Sources) -> Result<Origin> {
+pub(super) fn origin_of(sources: &Sources) -> Result<Origin> {
     let origins = sources.lineages()?.into_iter().filter_map(|lineage| lineage.origin);
     origins.max_by_key(|origin| origin.settled).ok_or(ArchiveError::NotRestored)
 }
@@ -111,15 +112,17 @@ pub(super) fn cross_restore(
     origin: Origin,
     backup: Option<&BackupHistory>,
 ) -> Result<()> {
+    let is_own = manifest.return_to(origin.cluster);
     let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
     tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
-    let is_own = origin.cluster == manifest.cluster;
+    let has_all = is_own && backup.is_some_and(|it| has_every_entry(manifest, it));
     // A backup from just before an accepted loss has changes that the archive has given up.
-    let is_given_up = manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
-        || (is_own && may_part_before(manifest, origin, reached, backup));
+    let is_given_up = !has_all
+        && (manifest.given_up.iter().any(|slots| slots.contains(origin.slot))
+            || (is_own && may_part_before(manifest, origin, reached, backup)));
     let is_level = is_own
         && reached < origin.slot
-        && backup.is_some_and(|it| lacks_nothing_of(manifest, reached, origin, it));
+        && (has_all || backup.is_some_and(|it| lacks_nothing_of(manifest, reached, origin, it)));
     let has_gap = (reached < origin.slot && !is_level) || is_given_up;
     if has_gap {
         tracing::warn!(
@@ -130,9 +133,9 @@ pub(super) fn cross_restore(
     // Some of its own shards may have got further than others.
     let kept = if is_own { origin.slot } else { reached.min(origin.slot) };
     let losses = if is_own { losses_before(manifest, origin, backup) } else { Vec::new() };
-    losses.into_iter().chain([Loss { shard: None, kept }]).for_each(|loss| manifest.give_up(loss));
-    let forebears = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
-    manifest.origins = forebears.copied().chain([origin]).collect();
+    losses.iter().copied().chain([Loss { shard: None, kept }]).for_each(|loss| manifest.give_up(loss));
+    let earlier = manifest.origins.iter().take_while(|it| it.cluster != origin.cluster);
+    manifest.origins = earlier.copied().chain([origin]).collect();
     manifest.given_up.retain(|slots| slots.0 <= origin.slot);
     if is_level && reached < origin.settled {
         // Another backup from these slots may have changes that were lost before this one was taken.
@@ -152,13 +155,30 @@ pub(super) fn cross_restore(
         clock_gap: manifest.tracks.iter().filter_map(|track| track.clock_gap).min(),
         ..Track::default()
     };
+    if is_own {
+        end_tracks_at(manifest, origin.slot, &losses, backup, has_gap);
+        manifest.leave_cluster();
+    }
     (manifest.cluster, manifest.tracks, manifest.splits) = (cluster, vec![track], Vec::new());
     Ok(())
 }
 
-/// The tracks of the shards that existed in `slot`.
-fn tracks_in(manifest: &Manifest, slot: Slot) -> impl Iterator<Item = (ShardId, &Track)> {
-    manifest.shards_and_tracks().filter(move |&(shard, _)| manifest.born_after(shard) < slot)
+/// Leaves in each track what counts after a restore at `slot`. Without a gap that is all of the `backup`, even where a track ended sooner.
+fn end_tracks_at(
+    manifest: &mut Manifest,
+    slot: Slot,
+    losses: &[Loss],
+    backup: Option<&BackupHistory>,
+    has_gap: bool,
+) {
+    manifest.retain_children(|split| split.cut < slot);
+    let ended = |(shard, track): (ShardId, &Track)| {
+        let kept = losses.iter().find(|it| it.shard == Some(shard)).map_or(slot, |it| it.kept);
+        let track = track.cut_back_to(kept);
+        let lineage = backup.and_then(|it| it.lineage_of(shard)).map_or(track.lineage, |it| *it);
+        if has_gap { track } else { Track { slot, lineage, ..track } }
+    };
+    manifest.tracks = manifest.shards_and_tracks().map(ended).collect();
 }
 
 /// Whether the archive is known to have every change of the backup, although some shard has its `end` before that.
@@ -173,7 +193,7 @@ fn lacks_nothing_of(manifest: &Manifest, end: Slot, origin: Origin, backup: &Bac
             let needed = theirs.newest().map_or(end, |newest| newest.through.min(end));
             read.last_common_slot(theirs).is_some_and(|common| needed <= common)
         };
-        tracks_in(manifest, origin.slot).all(|(shard, track)| {
+        manifest.tracks_in(origin.slot).all(|(shard, track)| {
             backup.lineage_of(shard).is_some_and(|theirs| agree(&track.lineage, theirs))
         })
     };
@@ -223,7 +243,7 @@ fn may_part_before(
     reached: Slot,
     backup: Option<&BackupHistory>,
 ) -> bool {
-    let tracks = || tracks_in(manifest, origin.slot);
+    let tracks = || manifest.tracks_in(origin.slot);
     let read = Vec::from_iter(tracks().map(|(_, it)| it.lineage).filter(|it| it.newest().is_some()));
     let has_its_end = |shard, read: &Lineage| {
         let end = backup.and_then(|it| it.lineage_of(shard)?.newest());

@@ -74,7 +74,7 @@ pub struct Args {
     /// the backup is moved to lost/
     #[arg(long)]
     after_restore: bool,
-    /// With --after-restore: that backup, if the restore was not told of the archive. Whatever it lacks is moved to lost/
+    /// With --after-restore: that backup, if the restore was not told of the archive, or if this host has it in another place
     #[arg(long, value_name = "PLACE", requires = "after_restore")]
     backup: Option<String>,
 }
@@ -103,8 +103,9 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     } else {
         Writer::open(place.clone(), cluster.id, limits)?
     });
-    if let Some(backup) = &args.backup {
-        notice_of(&open_origin(backup, &sources)?, &cluster, &place)?.post(&place)?;
+    if let Some(backup) = args.open_backup(&writer, &cluster, &sources)? {
+        backup.make_room(&writer, cluster.id)?;
+        notice_of(&backup, &cluster, &place)?.post(&place)?;
     }
     if let Some(address) = args.metrics {
         let listener = TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
@@ -148,6 +149,30 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         });
     }
     Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    /// The backup that the cluster was restored from, if one was given, or if the archive needs changes that only that has.
+    fn open_backup(
+        &self,
+        writer: &Writer,
+        cluster: &Cluster,
+        sources: &Sources,
+    ) -> anyhow::Result<Option<Backup>> {
+        if let Some(name) = &self.backup {
+            return open_origin(name, sources).map(Some);
+        }
+        match writer.needed_backup(cluster.id, sources)?.map(|name| open_origin(&name, sources)) {
+            Some(Err(error)) if self.accept_gap => {
+                tracing::warn!("going on without the backup: {error:#}");
+                Ok(None)
+            }
+            backup => backup.transpose().context(
+                "the archive lacks changes that only the backup has; give --backup with its place as seen from this host, or \
+                 --accept-gap if it is gone",
+            ),
+        }
+    }
 }
 
 /// A shard that is restored from an earlier release's backup waits for the archive's resolutions.

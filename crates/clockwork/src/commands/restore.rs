@@ -193,17 +193,15 @@ impl Args {
 
 /// First adds to the `archive` what only the backup has, as the notice tells what is still missing then.
 pub fn notice_of(backup: &Backup, restored: &Cluster, archive: &Place) -> anyhow::Result<Notice> {
-    let &Summary { cluster, slot, settings, .. } = backup.summary();
-    let children = backup.summary().shards().skip(settings.shards.into()).collect();
+    let &Summary { cluster, slot, .. } = backup.summary();
     // This host may be too small for that, which must not stop a restore.
     backup
         .fill(archive)
         .unwrap_or_else(|error| tracing::warn!("cannot fill the archive from the backup: {error}"));
-    let lineages = backup.lineages()?.unwrap_or_default();
     // If the archive cannot be read, posting the notice fails too, and says what to do.
     let end = archive::end_of(archive, cluster).ok().flatten();
     let unchanged_after = end.filter(|&end| end < slot && has_all_changes(backup, end));
-    Ok(Notice::RestoreAs(restored.id, BackupHistory { cluster, slot, lineages, children, unchanged_after }))
+    Ok(Notice::RestoreAs(restored.id, BackupHistory { unchanged_after, ..backup.history()? }))
 }
 
 /// Whether an archive that ends at `end`, before the backup, is known to lack nothing. This host may be too small to find out, which

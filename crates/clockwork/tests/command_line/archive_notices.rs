@@ -193,7 +193,7 @@ fn a_change_that_only_a_backups_checkpoint_has_is_a_gap_unless_the_old_cluster_c
 }
 
 #[test]
-fn a_loss_after_the_archivers_end_leaves_a_gap_only_for_a_backup_that_has_the_lost_change() {
+fn a_loss_after_the_archivers_end_leaves_a_gap_only_if_a_backup_with_the_lost_change_is_gone() {
     let mut old = serving_with_a_feed();
     old.run("archive --to out --until-now").exits(0);
     old.lose_what(|old| {
@@ -204,7 +204,11 @@ fn a_loss_after_the_archivers_end_leaves_a_gap_only_for_a_backup_that_has_the_lo
     old.run(&format!("restore --from saved --dir new {SIZES} --archive out")).exits(0);
     assert!(!has_gap_in(&old, "new", "") && is_all_confirmed(&old));
     old.run(&format!("restore --from earlier --dir again {SIZES} --archive out")).exits(0);
-    assert!(has_gap_in(&old, "again", ""));
+    std::fs::rename(old.path().join("earlier"), old.path().join("moved")).unwrap();
+    assert!(has_gap_in(&old, "again", "--accept-gap"));
+    old.run(&format!("restore --from moved --dir last {SIZES} --archive out")).exits(0);
+    assert!(!has_gap_in(&old, "last", ""));
+    wait_for_amounts(old.path(), &[2, 1000]);
 }
 
 #[test]

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 use std::{env, fs};
 
-use admin::backup::{Backup, Progress};
-use archive::{Place, format_time};
+use admin::backup::{Backup, Progress, When};
+use archive::{Limits, Place, Writer, format_time};
 use check::{Class, Record};
 use harness::Layout;
 use harness::rig::{Harness, Release};
@@ -231,6 +231,78 @@ fn an_accepted_loss_is_never_joined_to_what_it_gave_up() {
     catch_up(&harness, saved);
     assert_eq!(balance_at(&harness, "saved"), 700);
     assert_eq!(balance_at(&harness, &format!("saved --at-slot {lost}")), 980);
+}
+
+/// Restores `slot` into a folder of that name, with the archive `out`, and starts it.
+fn restore_with_archive(old: &Harness, slot: u64, options: &str) -> Harness {
+    old.run(&format!("restore --from saved --at-slot {slot} --dir {slot} --archive out {options} {SIZES}"))
+        .exits(0);
+    Harness::restored(&old.path().join(slot.to_string()))
+}
+
+/// Has the archive go on with the `restored` cluster. It must then have these `amounts` of account 1, newest first, and no gap.
+fn expect_whole_archive(restored: &Harness, amounts: &[u64]) {
+    restored.run("archive --to ../out --after-restore --until-now").exits(0);
+    let page = restored.run("lookup --archive ../out --account 1 --json").exits(0).json();
+    let changes = page["changes"].as_array().unwrap().iter();
+    let found = changes.map(|it| it["amount"].as_u64().unwrap());
+    assert_eq!(Vec::from_iter(found), amounts, "{page}");
+    assert!(page["archive"]["gapless_since"].is_null(), "{page}");
+}
+
+#[test]
+fn the_archive_follows_restores_to_either_side_of_an_accepted_loss_in_any_order() {
+    let mut old = Harness::started(&Layout::small(PAIR).with_feed());
+    let (_follower, saved) = (Background::start(old.path(), FOLLOW), &old.path().join("saved"));
+    old.decide("open --account 1 --balance 1000").exits(0);
+    catch_up(&old, saved);
+    let (early, mut lost) = (pay(&old, 1), [0; 2]);
+    old.lose_what(|old| {
+        lost = [20, 30].map(|amount| pay(old, amount));
+        catch_up(old, saved);
+    });
+    pay(&old, 300);
+    old.run("archive --to out --until-now").exits(0);
+    old.kill_everything();
+
+    let moments = [(lost[0], &[20, 1, 1000][..]), (early, &[1, 1000]), (lost[1], &[30, 20, 1, 1000])];
+    for (slot, amounts) in moments {
+        let restored = restore_with_archive(&old, slot, "");
+        pay(&restored, 4);
+        expect_whole_archive(&restored, &[&[4], amounts].concat());
+    }
+}
+
+#[test]
+fn a_later_restore_takes_nothing_from_the_archive_until_it_is_told_and_then_needs_its_backup() {
+    let mut old = started(&layout(1));
+    let (mut follower, saved) = (Background::start(old.path(), FOLLOW), &old.path().join("saved"));
+    old.decide("open --account 1 --balance 1000").exits(0);
+    catch_up(&old, saved);
+    let early = pay(&old, 1);
+    pay(&old, 20);
+    split(&old, 0);
+    pay(&old, 300);
+    let late = catch_up(&old, saved);
+    old.run("archive --to out --until-now").exits(0);
+    assert!(follower.end_with(Signal::TERM).success());
+    old.kill_everything();
+    let mistaken = restore_with_archive(&old, early, "--shards 3");
+    pay(&mistaken, 4);
+    expect_whole_archive(&mistaken, &[4, 1, 1000]);
+
+    let restored = restore_with_archive(&old, late, "");
+    let place = Place::at(old.path().join("out").to_str().unwrap()).unwrap();
+    assert!(archive::end_of(&place, mistaken.cluster().id).unwrap().is_some(), "it may yet be called off");
+    fs::rename(saved, old.path().join("away")).unwrap();
+    restored.run("archive --to ../out --after-restore --until-now").fails_with("give --backup");
+    fs::rename(old.path().join("away"), saved).unwrap();
+    // As if an archiver had been killed between cutting back and filling.
+    let backup =
+        Backup::open_at(Place::at(saved.to_str().unwrap()).unwrap(), When::Slot(Slot(late))).unwrap();
+    let writer = Writer::open(place, mistaken.cluster().id, Limits::default()).unwrap();
+    backup.make_room(&writer, restored.cluster().id).unwrap();
+    expect_whole_archive(&restored, &[300, 20, 1, 1000]);
 }
 
 #[test]

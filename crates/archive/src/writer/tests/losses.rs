@@ -162,10 +162,44 @@ fn a_backup_from_between_two_branches_leaves_a_gap_only_if_it_goes_further_in_th
         let origin @ Origin { cluster, slot, .. } =
             Origin { cluster: CLUSTER, slot: Slot(30), settled: Slot(10) };
         let lineages = vec![Lineage::from_iter([branch(10, Slot(end))]); manifest.tracks.len()];
-        let backup =
-            crate::BackupHistory { cluster, slot, lineages, children: Vec::new(), unchanged_after: None };
+        let backup = crate::BackupHistory {
+            cluster,
+            slot,
+            lineages,
+            children: Vec::new(),
+            unchanged_after: None,
+            place: None,
+        };
         cross_restore(&mut manifest, ClusterId(2), origin, Some(&backup)).unwrap();
         assert_eq!(manifest.tracks[0].gapless_since.is_none(), has_gap, "{end}");
+    }
+}
+
+#[test]
+fn a_moment_within_the_slots_of_a_loss_leaves_no_gap_if_the_archive_has_all_its_entries() {
+    let branch = |first, through| Branch { first: Point { slot: Slot(first), digest: Digest(1) }, through };
+    for (end, has_gap) in [(20, false), (25, true)] {
+        let (rig, slots) = rig_with_slots(1);
+        let mut manifest = Manifest::clone(&rig.writer.head());
+        let lineage = Lineage::from_iter([branch(10, Slot(20)), branch(40, slots[0])]);
+        manifest.tracks.iter_mut().for_each(|track| track.lineage = lineage);
+        manifest.given_up.push(Span(Slot(21), Slot(39)));
+        let origin @ Origin { cluster, slot, .. } =
+            Origin { cluster: CLUSTER, slot: Slot(30), settled: Slot(10) };
+        let lineages = vec![Lineage::from_iter([branch(10, Slot(end))]); manifest.tracks.len()];
+        let backup = crate::BackupHistory {
+            cluster,
+            slot,
+            lineages,
+            children: Vec::new(),
+            unchanged_after: None,
+            place: None,
+        };
+        // The second restore finds the archive of the first one's cluster.
+        for restored in [2, 3] {
+            cross_restore(&mut manifest, ClusterId(restored), origin, Some(&backup)).unwrap();
+            assert_eq!(manifest.tracks[0].gapless_since.is_none(), has_gap, "{end}");
+        }
     }
 }
 

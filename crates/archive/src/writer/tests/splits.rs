@@ -75,8 +75,14 @@ fn a_restore_finds_the_gap_of_a_child_that_lags_and_takes_out_what_a_child_had_l
     let lineage = |digest| Lineage::from_iter([branch(Slot(1), 1, cut), branch(cut.next(), digest, slot)]);
     (parted.tracks[2].slot, parted.tracks[2].lineage) = (slot, lineage(2));
     let lineages = vec![parted.tracks[0].lineage, Lineage::default(), lineage(3)];
-    let backup =
-        BackupHistory { cluster: CLUSTER, slot, lineages, children: vec![CHILD], unchanged_after: None };
+    let backup = BackupHistory {
+        cluster: CLUSTER,
+        slot,
+        lineages,
+        children: vec![CHILD],
+        unchanged_after: None,
+        place: None,
+    };
     cross_restore(&mut parted, ClusterId(2), origin, Some(&backup)).unwrap();
     assert_eq!(parted.losses[0].0, Loss { shard: Some(CHILD), kept: cut });
 }

@@ -1,0 +1,48 @@
+//! What the archive had of each cluster that it has left for a restored one, so that a later restore can go on from there.
+
+use serde::{Deserialize, Serialize};
+use types::{ClusterId, Split};
+
+use super::{Loss, Manifest, Track};
+
+/// Each may take over half a megabyte of every manifest.
+const MOST_FOREBEARS: usize = 8;
+
+/// The tracks of a cluster, as far as they counted once the archive had left it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forebear {
+    cluster: ClusterId,
+    tracks: Vec<Track>,
+    splits: Vec<Split>,
+}
+
+impl Manifest {
+    /// Takes the tracks out, and keeps them as those of a forebear.
+    pub fn leave_cluster(&mut self) {
+        let (tracks, splits) = (std::mem::take(&mut self.tracks), std::mem::take(&mut self.splits));
+        self.forebears.push(Forebear { cluster: self.cluster, tracks, splits });
+        self.forebears.drain(..self.forebears.len().saturating_sub(MOST_FOREBEARS));
+    }
+
+    /// Makes it that of `cluster` again, and gives up all that came after it was left. Returns whether it is of that cluster now.
+    ///
+    /// Release 0.4 keeps no forebears, and drops those that it finds.
+    pub fn return_to(&mut self, cluster: ClusterId) -> bool {
+        let forebear = self.forebears.iter().position(|it| it.cluster == cluster);
+        let origin = self.origins.iter().position(|it| it.cluster == cluster);
+        if let Some((forebear, origin)) = forebear.zip(origin) {
+            let Forebear { tracks, splits, .. } = self.forebears.split_off(forebear).swap_remove(0);
+            let kept = self.origins.split_off(origin)[0].slot;
+            self.give_up(Loss { shard: None, kept });
+            (self.cluster, self.tracks, self.splits) = (cluster, tracks, splits);
+        }
+        self.cluster == cluster
+    }
+
+    pub(super) fn has_possible_forebears(&self) -> bool {
+        let is_possible = |Forebear { tracks, splits, .. }: &Forebear| {
+            Self { tracks: tracks.clone(), splits: splits.clone(), ..Self::default() }.has_possible_tracks()
+        };
+        self.forebears.len() <= MOST_FOREBEARS && self.forebears.iter().all(is_possible)
+    }
+}
