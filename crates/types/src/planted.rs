@@ -154,7 +154,7 @@ pub enum Bug {
     FetchWhatWasGivenUp,
     /// Rule 11: corruption in the log is taken for a torn tail.
     TruncateCorruption,
-    /// Rule 12: IDs are forgotten without moving the horizon.
+    /// Rule 12: an ID that has been forgotten is taken for a new one, as if there were no horizon.
     ForgetWithoutHorizon,
     /// Rule 12: a decision under an old ID leaves no mark for a late request to find.
     NoMarkForOldId,

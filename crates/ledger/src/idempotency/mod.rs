@@ -152,7 +152,8 @@ impl IdempotencyTable {
 
     #[inline]
     pub fn check_age(&self, key: &RequestKey) -> Result<(), Outcome> {
-        if self.has_forgotten(key.id.millis()) { Err(Outcome::TOO_OLD) } else { Ok(()) }
+        let is_too_old = self.has_forgotten(key.id.millis()) && !Bug::ForgetWithoutHorizon.is_planted();
+        if is_too_old { Err(Outcome::TOO_OLD) } else { Ok(()) }
     }
 
     #[inline(always)]
@@ -217,7 +218,12 @@ impl IdempotencyTable {
                 None => self.buckets.oldest().expect("an empty pool has room"),
             };
             if let Some(horizon) = self.horizon_past(obstacle, now_millis) {
+                let before = self.used_bytes();
                 self.move_horizon(horizon);
+                assert!(
+                    self.used_bytes() < before,
+                    "the horizon frees the page or the bucket that it passes"
+                );
             } else if !self.forget_spent(now_millis) {
                 self.refusals += 1;
                 return Err(Outcome::OVERLOADED);
@@ -232,9 +238,7 @@ impl IdempotencyTable {
     }
 
     fn move_horizon(&mut self, horizon: u64) {
-        if !Bug::ForgetWithoutHorizon.is_planted() {
-            *self.horizon_millis = horizon;
-        }
+        *self.horizon_millis = horizon;
         self.buckets.forget_before(horizon);
         self.pages.forget_before(horizon);
         self.end_passed_holes();
@@ -247,6 +251,9 @@ impl IdempotencyTable {
         key: &RequestKey,
         stored_response: &StoredResponse,
     ) {
+        if Bug::ForgetWithoutHorizon.is_planted() && self.has_forgotten(key.id.millis()) {
+            return;
+        }
         self.gauge.count_id();
         let block = self.pages.append(stream, stored_response);
         self.buckets.insert(vacancy, key, block);

@@ -110,9 +110,7 @@ fn rule_v1_trusting_a_voter_that_has_restarted_is_caught() {
 
 #[test]
 fn rule_12_forgetting_without_a_horizon_is_caught() {
-    // With this bug many runs never end, so the search begins at a seed that does.
-    let runs = (596..MOST_SEEDS).chain(0..596).map(|seed| Run::plain(seed, Profile::Storm));
-    demand_caught_among(runs, Bug::ForgetWithoutHorizon, &[Check::History]);
+    demand_caught(Bug::ForgetWithoutHorizon, Profile::Storm, &[Check::History]);
 }
 
 #[test]
