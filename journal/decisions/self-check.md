@@ -33,6 +33,10 @@ A first estimate came from a loop over 40-byte rows outside the ledger: 1 ns mor
 - **Pages of the idempotency table.** The design took a digest as each page is filled. That is 2 MiB at once on the deciding thread, and leaves the last page open for as long as a quiet shard takes to fill it.
   A CRC can be extended by any number of bytes, so it is extended after each entry, while they are still in the cache.
 - **Resolutions** had a running sum, which the snapshot now compares with what it wrote.
+- **Budgets and totals** were left out at first, as they are so few. A [test on real processes](../runs/check-of-tests-memory-names-and-sites.md) then flipped a raised budget, which reached a checkpoint, and the replicas' disagreement stopped the shard.
+  One check of them all between entries would miss a flip within an entry, where a busy ledger spends half of its time. So each small value has a running sum of its own, in a type that cannot be changed without it.
+  That covers the budgets, the horizon, holes, the calendar, the fence, the scope, the last entry's point and lineage, and the image while its snapshot runs. The counts of accounts and profiles change with every opening, so they are compared with the rows instead.
+  A payment changes none of these. A page whose stored digest has flipped is simply written again.
 
 A replica that finds damage ends its process, also on a spare. A replay that differs only silences a spare's replica, because it would differ again at every start. Damage is in this machine's memory, and a restart repairs it.
 
@@ -42,7 +46,8 @@ The hand-over lost its wait. Staging that showed one more false failure: a node 
 
 - A value that is computed wrongly is summed as it is. The members' comparison of results and checkpoints stays for that, and its tests now adjust the sum along with the balance.
 - A lone replica may answer from a damaged row before its next checkpoint. Its replay then differs, as before.
-- The few totals in a checkpoint's image, such as the horizon, have no check of their own.
+- What a loader builds anew, such as an index, is in no checkpoint and has no check. A flip there is a wrong computation.
+- A part or a digest that flips between the snapshot's check and the disk.
 - A replica that still runs release 0.4 during an upgrade has no such check.
 
 ## The cost

@@ -62,7 +62,7 @@ It took 25.5 minutes on 32 cores in a fresh clone, and had four failures.
 
 | Failure | What was done |
 | --- | --- |
-| The search for a run that shows the planted bug `ForgetWithoutHorizon` did not end, and was stopped. | It tries the same 600 seeds, but begins at 596, which shows the bug. With the bug, many runs seem to spin: one sample of the stack was in `move_horizon`, whose callers repeat until the horizon has moved. Ending the repetition in `forget_spent` did not help. No run without the bug hung. **The cause is not removed,** so a change of the draws can hang this test again. |
+| The search for a run that shows the planted bug `ForgetWithoutHorizon` did not end, and was stopped. | It tries the same 600 seeds, but begins at 596, which shows the bug. With the bug, many runs seem to spin: one sample of the stack was in `move_horizon`, whose callers repeat until the horizon has moved. Ending the repetition in `forget_spent` did not help. No run without the bug hung. The cause was found later. The bug left the horizon where it was, so IDs went into buckets that were already forgotten, and no move of the horizon could free them. It now lets the horizon move and ignores it, the search begins at 0 again, and a move that frees nothing stops the process. |
 | A random account of an end-to-end test had a right check digit, and was refused as a card's number. That happens to one in ten. | The tests' numbers now always have a wrong one. |
 | The expected failure of [the shared leap](../bugs/shared-leap-refuses-payments-later.md) could not set its stage. | It runs outside CI. |
 | The Raft baseline was not formatted, and no longer compiled. | Both are fixed. |

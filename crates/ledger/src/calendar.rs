@@ -15,7 +15,7 @@ use types::{Clocks, Digest, Entry, UnixTime};
 const GAP_PER_WAIT: u32 = 2;
 
 /// Where a ledger stands in time. All is in whole microseconds, which is what an archive keeps.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Calendar {
     /// Ledger time. It never falls.
     pub time: UnixTime,

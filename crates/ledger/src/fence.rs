@@ -9,7 +9,7 @@ use types::planted::Bug;
 use types::{Outcome, RequestId};
 
 /// It stays at its default under the rules before 10.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fence {
     /// Whether binding has ended, or the shard has begun under rules that need none.
     is_bound: bool,

@@ -51,7 +51,7 @@ pub enum PartKey {
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Image {
     /// The last entry that was applied.
     pub applied: Point,
@@ -96,7 +96,7 @@ impl Image {
 }
 
 /// The state that is not in any part, and the sizes that a loader should prepare for.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Totals {
     pub accounts: u64,
     pub profiles: u64,

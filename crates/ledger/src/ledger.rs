@@ -18,6 +18,7 @@ use crate::idempotency::{Framed, IdempotencyTable};
 use crate::image::{Sums, Totals, budgets_part, digest_with};
 use crate::region::BATCH;
 use crate::rules::State;
+use crate::self_check::Checked;
 use crate::trail::{Notes, Trail};
 use crate::undo::UndoStep;
 use crate::{Calendar, Damage, Image, Memory, OutOfMemory, PartKey, SnapshotStep};
@@ -60,15 +61,21 @@ pub struct Stats {
 /// Where a ledger stands after an entry.
 #[derive(Clone, Copy)]
 struct Reached {
-    point: Point,
-    epoch: Epoch,
-    lineage: Lineage,
-    bytes_since_checkpoint: u64,
+    end: Checked<End>,
     checkpoint_is_due: bool,
     verdict: Verdict,
 }
 
-impl Reached {
+/// What an image says of its last entry.
+#[derive(Clone, Copy, Hash)]
+struct End {
+    point: Point,
+    epoch: Epoch,
+    lineage: Lineage,
+    bytes_since_checkpoint: u64,
+}
+
+impl End {
     fn lineage_with(mut self, next: &Entry) -> Lineage {
         self.lineage.append(next.point, next.epoch != self.epoch);
         self.lineage
@@ -89,6 +96,16 @@ struct Progress {
     results_given: usize,
 }
 
+/// What the running snapshot has taken as it began.
+#[derive(Clone, Hash)]
+struct Begun {
+    /// As yet without its parts and digest.
+    image: Image,
+    /// If they had been raised.
+    budgets: Option<Budgets>,
+    is_sound: bool,
+}
+
 /// One shard's accounts and idempotency table.
 pub struct Ledger {
     pub(crate) state: State,
@@ -99,10 +116,7 @@ pub struct Ledger {
     /// The entry after those, if time ran out within it.
     unfinished: Option<Progress>,
     checkpoint_every: u64,
-    /// The running snapshot's image, as yet without its parts and digest.
-    snapshot: Option<Image>,
-    /// The budgets as that snapshot began, if they had been raised.
-    snapshot_budgets: Option<Budgets>,
+    snapshot: Option<Checked<Begun>>,
     /// Stored parts that the next snapshot must do without.
     corrupt: BTreeSet<PartKey>,
     batch: Box<Batch>,
@@ -134,20 +148,22 @@ impl Ledger {
         memory: &Memory,
     ) -> Result<Self, OutOfMemory> {
         let mut state = State::new(shard, settings, hash_key, memory)?;
-        state.upgraded_millis = image.totals.upgraded_millis;
-        *state.effort_spent = image.totals.effort_spent;
-        state.upgrade_span_millis = image.totals.upgrade_span_millis;
-        *state.calendar = image.totals.calendar;
+        state.upgraded_millis.set(image.totals.upgraded_millis);
+        state.effort_spent.set(image.totals.effort_spent);
+        state.upgrade_span_millis.set(image.totals.upgrade_span_millis);
+        state.calendar.set(image.totals.calendar);
         image.holes.iter().for_each(|hole| state.idempotency_table.make_hole(hole.clone()));
-        *state.fence = image.totals.fence;
+        state.fence.set(image.totals.fence);
         image.scope.iter().for_each(|scope| state.narrow(Scope::clone(scope)));
         Ok(Self {
             state,
             applied: Reached {
-                point: image.applied,
-                epoch: image.applied_epoch,
-                lineage: *image.lineage,
-                bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
+                end: Checked::new(End {
+                    point: image.applied,
+                    epoch: image.applied_epoch,
+                    lineage: *image.lineage,
+                    bytes_since_checkpoint: image.totals.bytes_since_checkpoint,
+                }),
                 checkpoint_is_due: false,
                 verdict: Verdict::default(),
             },
@@ -155,7 +171,6 @@ impl Ledger {
             unfinished: None,
             checkpoint_every: settings.checkpoint_every,
             snapshot: None,
-            snapshot_budgets: None,
             corrupt: BTreeSet::new(),
             batch: Batch::new(),
             trails: VecDeque::new(),
@@ -204,7 +219,7 @@ impl Ledger {
 
     /// Whether an `entry` from outside can be the next of its log. It must follow the last, and claim no bucket that has gone.
     pub fn can_go_on_with(&self, entry: &Entry) -> bool {
-        entry.follows(self.newest().point) && entry.scope().is_none_or(|it| self.state.can_narrow_to(&it))
+        entry.follows(self.newest().end.point) && entry.scope().is_none_or(|it| self.state.can_narrow_to(&it))
     }
 
     fn new_scope_of(&self, entry: &Entry) -> Option<Scope> {
@@ -287,7 +302,7 @@ impl Ledger {
 
     /// As of the newest entry, committed or not. There is none while the log's slots tell the time, as they do before rules 10.
     pub fn calendar(&self) -> Option<Calendar> {
-        *self.state.calendar
+        **self.state.calendar
     }
 
     /// The Unix milliseconds past the horizon whose IDs are forgotten too, in order.
@@ -313,7 +328,7 @@ impl Ledger {
 
     /// Undoes those of them that lie past `slot`, and returns how many that was.
     pub fn undo_after(&mut self, slot: Slot) -> usize {
-        let finished = self.speculative.iter().filter(|reached| reached.point.slot > slot).count();
+        let finished = self.speculative.iter().filter(|reached| reached.end.point.slot > slot).count();
         self.speculative.truncate(self.speculative.len() - finished);
         let undone = finished + usize::from(self.abandon_unfinished(slot));
         for _ in 0..undone {
@@ -333,12 +348,12 @@ impl Ledger {
     }
 
     pub(crate) fn set_origin(&mut self, origin: types::Origin) {
-        self.applied.lineage.origin = Some(origin);
+        self.applied.end.change(|end| end.lineage.origin = Some(origin));
     }
 
     /// The digests of its results after `slot` that no committed entry records, and the last entry that it has applied at all.
     pub fn decided_after(&self, slot: Slot) -> (impl Iterator<Item = Decided>, Slot) {
-        (self.decisions.after(slot), self.newest().point.slot)
+        (self.decisions.after(slot), self.newest().end.point.slot)
     }
 
     /// Forgets those up to `slot`, for a shard that records none.
@@ -391,15 +406,15 @@ impl Ledger {
     }
 
     fn drop_what_was_undone(&mut self) {
-        let newest = self.newest().point.slot;
+        let newest = self.newest().end.point.slot;
         self.decisions.undo_after(newest);
         while let Some(undone) = self.trails.pop_back_if(|trail| trail.slot() > newest) {
             self.trail_bytes -= undone.bytes();
         }
     }
 
-    fn newest(&self) -> Reached {
-        *self.speculative.back().unwrap_or(&self.applied)
+    fn newest(&self) -> &Reached {
+        self.speculative.back().unwrap_or(&self.applied)
     }
 
     /// Does what is due before an entry's commands. Returns where they begin, unless that took all the time.
@@ -410,7 +425,7 @@ impl Ledger {
         has_time: &mut impl FnMut() -> bool,
     ) -> Option<Progress> {
         let slot = entry.point.slot;
-        assert!(slot > self.newest().point.slot, "entries are applied in order, and once");
+        assert!(slot > self.newest().end.point.slot, "entries are applied in order, and once");
         let mut must_wait = false;
         if let Some(scope) = self.new_scope_of(entry) {
             assert!(!is_speculative, "a change of scope cannot be undone");
@@ -419,14 +434,14 @@ impl Ledger {
         } else if !is_speculative {
             self.tidy();
         }
-        self.state.lineage = self.newest().lineage_with(entry);
+        self.state.lineage = self.newest().end.lineage_with(entry);
         self.state.rules = entry.rules;
-        let before = self.calendar().or((self.newest().point.slot == Slot(0)).then_some(Calendar::BLANK));
-        *self.state.calendar = Calendar::after(before, entry);
+        let before = self.calendar().or((self.newest().end.point.slot == Slot(0)).then_some(Calendar::BLANK));
+        self.state.calendar.set(Calendar::after(before, entry));
         let now = self.time_of(entry);
         self.state.latest_millis = self.calendar().map_or(now, |it| it.latest()).millis();
         if must_wait {
-            *self.state.fence = self.state.fence.waiting_through(self.state.latest_millis);
+            self.state.fence.change(|it| *it = it.waiting_through(self.state.latest_millis));
         }
         self.state.idempotency_table.wall_millis = self.calendar().map(|it| it.wall.millis());
         self.state.begin_entry(now.millis());
@@ -481,8 +496,8 @@ impl Ledger {
     fn finish_entry(&mut self, entry: &Entry, results: Vec<u8>) -> Reached {
         self.state.accounts.finish_edit();
         self.state.idempotency_table.pages.cover_appended();
-        let (last, lineage) = (self.newest(), self.state.lineage);
-        let verdict = self.decisions.judge(last.verdict, entry.recorded());
+        let Reached { end: mut last, verdict, .. } = *self.newest();
+        let (verdict, lineage) = (self.decisions.judge(verdict, entry.recorded()), last.lineage_with(entry));
         self.decisions.note(last.point.slot, entry, &results);
         if let Some(notes) = self.state.notes.as_mut().map(std::mem::take) {
             let time = self.time_of(entry);
@@ -506,14 +521,8 @@ impl Ledger {
         let bytes = last.bytes_since_checkpoint + entry.counted_bytes();
         let checkpoint_is_due = bytes >= self.checkpoint_interval();
         let bytes_since_checkpoint = if checkpoint_is_due { 0 } else { bytes };
-        Reached {
-            point: entry.point,
-            epoch: entry.epoch,
-            lineage,
-            bytes_since_checkpoint,
-            checkpoint_is_due,
-            verdict,
-        }
+        last.set(End { point: entry.point, epoch: entry.epoch, lineage, bytes_since_checkpoint });
+        Reached { end: last, checkpoint_is_due, verdict }
     }
 
     /// How many bytes of commands lie between two checkpoints.
@@ -525,17 +534,17 @@ impl Ledger {
 
     /// The last committed entry that was applied or kept, or that the loaded checkpoint had.
     pub fn applied(&self) -> Point {
-        self.applied.point
+        self.applied.end.point
     }
 
     /// The branches of the log up to that entry.
     pub fn lineage(&self) -> Lineage {
-        self.applied.lineage
+        self.applied.end.lineage
     }
 
     /// That entry's epoch.
     pub fn applied_epoch(&self) -> Epoch {
-        self.applied.epoch
+        self.applied.end.epoch
     }
 
     /// Whether that entry ended a checkpoint interval. Every replica says so at the same slots.
@@ -578,18 +587,18 @@ impl Ledger {
         resolutions.begin_snapshot(part_bytes);
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
-        self.snapshot_budgets = self.state.raised_budgets();
-        let (totals, lineage) = (self.totals(), Box::new(self.applied.lineage));
+        let (totals, lineage) = (self.totals(), Box::new(self.applied.end.lineage));
         let (scope, holes) = (self.scope().cloned().map(Box::new), self.holes());
-        self.snapshot =
-            Some(Image { applied, applied_epoch, totals, lineage, scope, holes, ..Image::empty() });
+        let image = Image { applied, applied_epoch, totals, lineage, scope, holes, ..Image::empty() };
+        let is_sound = self.state.has_sound_totals() && self.applied.end.is_sound();
+        self.snapshot = Some(Checked::new(Begun { image, budgets: self.state.raised_budgets(), is_sound }));
     }
 
     /// Does some tens of microseconds of the running snapshot's work.
     pub fn poll_snapshot(&mut self) -> SnapshotStep {
-        let image = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
-        if let Some(budgets) = self.snapshot_budgets.filter(|_| !image.parts.contains(&PartKey::Budgets)) {
-            image.parts.push(PartKey::Budgets);
+        let begun = self.snapshot.as_mut().expect("a snapshot is begun before it is polled");
+        if let Some(budgets) = begun.budgets.filter(|_| !begun.image.parts.contains(&PartKey::Budgets)) {
+            begun.change(|it| it.image.parts.push(PartKey::Budgets));
             return SnapshotStep::Part(budgets_part(budgets));
         }
         let State {
@@ -615,15 +624,17 @@ impl Ledger {
 
     fn finish_snapshot(&mut self) -> Result<Image, Damage> {
         let State { accounts, profiles, resolutions, idempotency_table, .. } = &mut self.state;
-        let mut image = self.snapshot.take().expect("a snapshot is begun before it is polled");
+        let begun = self.snapshot.take().expect("a snapshot is begun before it is polled");
+        let Begun { mut image, budgets, is_sound } = Begun::clone(&begun);
         let mut sums = Sums {
             accounts: accounts.finish_snapshot(&mut image.parts)?,
             profiles: profiles.finish_snapshot(&mut image.parts)?,
             pages: idempotency_table.pages.finish_snapshot(&mut image.parts)?,
         };
         sums.accounts += resolutions.finish_snapshot(&mut image.parts)?;
+        Damage::unless(is_sound && begun.is_sound(), "budgets or totals")?;
         image.digest = image.totals.digest(sums);
-        image.digest = digest_with(image.digest, self.snapshot_budgets, image.scope.as_deref(), &image.holes);
+        image.digest = digest_with(image.digest, budgets, image.scope.as_deref(), &image.holes);
         Ok(image)
     }
 
@@ -699,12 +710,12 @@ impl Ledger {
             profiles: self.state.profiles.count(),
             profile_size: self.state.profiles.size() as u64,
             horizon_millis: self.state.idempotency_table.horizon_millis(),
-            bytes_since_checkpoint: self.newest().bytes_since_checkpoint,
-            upgraded_millis: self.state.upgraded_millis,
-            effort_spent: *self.state.effort_spent,
-            upgrade_span_millis: self.state.upgrade_span_millis,
+            bytes_since_checkpoint: self.newest().end.bytes_since_checkpoint,
+            upgraded_millis: *self.state.upgraded_millis,
+            effort_spent: **self.state.effort_spent,
+            upgrade_span_millis: *self.state.upgrade_span_millis,
             calendar: self.calendar(),
-            fence: *self.state.fence,
+            fence: **self.state.fence,
         }
     }
 }

@@ -19,6 +19,7 @@ use crate::accounts::ACCOUNT_BYTES;
 use crate::image::{STEP_BYTES, Sum};
 use crate::region::{Region, WITH_FOREIGN_ROWS};
 use crate::scan::Scan;
+use crate::self_check::Checked;
 use crate::tally::Tally;
 use crate::undo::{Saved, Store, UndoStep, Value};
 use crate::{Damage, Memory, OutOfMemory, Part, PartKey};
@@ -64,12 +65,12 @@ pub struct Profiles {
     first_budget: u64,
     has_been_split: bool,
     /// Zero until the first profile is written. Both halves of a split keep it, even one that gets no profile.
-    size: Value<usize>,
+    size: Value<Checked<usize>>,
     labels: Region<Label>,
     bytes: Region<u8>,
     homes: BTreeMap<u32, Home>,
     last_part: u32,
-    sum: Sum,
+    sum: Checked<Sum>,
     /// Whether a profile has been found that does not fit its check.
     is_damaged: bool,
     scan: Scan,
@@ -93,12 +94,12 @@ impl Profiles {
             own: Tally::new(),
             first_budget: budget,
             has_been_split: false,
-            size: Value::new(0),
+            size: Value::default(),
             labels: Region::new((most / ACCOUNT_BYTES) as usize, memory)?,
             bytes: Region::new(most as usize, memory)?,
             homes: BTreeMap::new(),
             last_part: 0,
-            sum: Sum::default(),
+            sum: Checked::default(),
             is_damaged: false,
             scan: Scan::default(),
             snapshot_sum: Sum::default(),
@@ -125,7 +126,7 @@ impl Profiles {
         let (row, last) = (row.0 as usize, self.labels.len() - 1);
         let (span, last_span) = (self.span(row), self.span(last));
         let before = self.checked_digest(row);
-        self.sum -= before;
+        self.sum.change(|sum| *sum -= before);
         self.homes.entry(self.labels[row].home).and_modify(|home| home.live -= 1);
         self.labels[row] = self.labels[last];
         self.bytes.copy_within(last_span.clone(), span.start);
@@ -158,23 +159,23 @@ impl Profiles {
     }
 
     pub fn size(&self) -> usize {
-        *self.size
+        **self.size
     }
 
     #[inline]
     pub fn charged_bytes(&self) -> u64 {
-        self.own.own().wrapping_mul(LABEL_BYTES.wrapping_add(*self.size as u64))
+        self.own.own().wrapping_mul(LABEL_BYTES.wrapping_add(**self.size as u64))
     }
 
     /// Whether `profile` has the right size, or is the first.
     pub fn accepts(&self, profile: &[u8]) -> bool {
-        *self.size == 0 || *self.size == profile.len()
+        **self.size == 0 || **self.size == profile.len()
     }
 
     /// An account that has no profile reads zeros.
     pub fn read(&self, row: Option<ProfileRow>) -> &[u8] {
         static ZEROS: [u8; Request::MAX_PROFILE_BYTES] = [0; _];
-        row.map_or(&ZEROS[..*self.size], |row| &self.bytes[self.span(row.0 as usize)])
+        row.map_or(&ZEROS[..**self.size], |row| &self.bytes[self.span(row.0 as usize)])
     }
 
     /// Replaces the profile in `row`, or adds one, and returns where it is.
@@ -183,7 +184,7 @@ impl Profiles {
             (ProfileRow(self.labels.len() as u32), row.map(|row| self.span(row.0 as usize)));
         self.overwritten.save(|| (row.unwrap_or(new_row), span.map(|span| self.bytes[span].to_vec())));
         if row.is_none() {
-            *self.size = profile.len();
+            self.size.set(profile.len());
             self.own.add(self.bucket_of(account), 1);
         }
         self.store(row, account, profile)
@@ -204,10 +205,10 @@ impl Profiles {
             let before = self.checked_digest(row);
             let old = std::mem::replace(&mut self.labels[row], label);
             self.homes.entry(old.home).and_modify(|home| home.live -= 1);
-            self.sum -= before;
+            self.sum.change(|sum| *sum -= before);
         }
         self.bytes[span].copy_from_slice(profile);
-        self.sum += after;
+        self.sum.change(|sum| *sum += after);
         ProfileRow(row as u32)
     }
 
@@ -224,11 +225,11 @@ impl Profiles {
     }
 
     fn span(&self, row: usize) -> std::ops::Range<usize> {
-        row * *self.size..(row + 1) * *self.size
+        row * **self.size..(row + 1) * **self.size
     }
 
     fn record_bytes(&self) -> usize {
-        size_of::<u64>() + *self.size
+        size_of::<u64>() + **self.size
     }
 
     /// Shows each profile to `visit`, and gives their memory back on the way.
@@ -248,7 +249,13 @@ impl Profiles {
         let rows = self.labels.iter().enumerate().take_while(|_| self.has_foreign_rows());
         let foreign =
             rows.filter(|(_, label)| !self.buckets.contains(self.bucket_of(AccountId(label.account))));
-        self.sum - foreign.map(|(row, label)| digest(label.account, &self.bytes[self.span(row)])).sum::<Sum>()
+        *self.sum
+            - foreign.map(|(row, label)| digest(label.account, &self.bytes[self.span(row)])).sum::<Sum>()
+    }
+
+    /// For a ledger that is tidy.
+    pub fn has_sound_totals(&self) -> bool {
+        self.size.is_sound() && self.sum.is_sound() && self.count() == self.labels.len() as u64
     }
 
     /// Makes the snapshot that is about to begin do without a stored part.
@@ -261,7 +268,7 @@ impl Profiles {
         let all_have_homes = self.homes.values().map(|home| home.live).sum::<u64>() == self.count();
         let unvisited = if all_have_homes { 0..0 } else { 0..self.labels.len() };
         self.scan.begin(unvisited, part_bytes);
-        self.snapshot_sum = self.sum;
+        self.snapshot_sum = *self.sum;
     }
 
     fn give_up_wasteful_parts(&mut self, full_records: u64) {
@@ -368,7 +375,7 @@ impl Profiles {
         if size > Request::MAX_PROFILE_BYTES || (size == 0 && profiles > 0) {
             return Err(Malformed("the checkpoint's profiles have an impossible size"));
         }
-        *self.size = size;
+        self.size.set(size);
         self.labels.expect(profiles);
         self.bytes.expect(profiles.saturating_mul(size));
         Ok(())
@@ -376,7 +383,7 @@ impl Profiles {
 
     /// Says which part is loaded next.
     pub fn begin_loading_part(&mut self, part: u32) -> Result<(), Malformed> {
-        if *self.size == 0 || part <= self.last_part || part >= HOMELESS / 2 {
+        if **self.size == 0 || part <= self.last_part || part >= HOMELESS / 2 {
             return Err(Malformed("a part of profiles is out of place"));
         }
         self.last_part = part;

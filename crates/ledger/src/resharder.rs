@@ -97,11 +97,11 @@ impl Resharder {
         let (buckets, old_key) = (old.accounts.buckets(), old.hash_key);
         let wanted =
             |account| wanted(account) && buckets.contains(AccountHash::of(&old_key, account).bucket());
-        let upgrades = [&*new, &old].map(|it| it.upgraded_millis - it.upgrade_span_millis);
-        new.upgraded_millis = new.upgraded_millis.max(old.upgraded_millis);
-        new.upgrade_span_millis =
-            new.upgraded_millis - upgrades.into_iter().filter(|&it| it > 0).min().unwrap_or(0);
-        *new.fence = new.fence.merged_with(old.fence());
+        let upgrades = [&*new, &old].map(|it| *it.upgraded_millis - *it.upgrade_span_millis);
+        new.upgraded_millis.change(|it| *it = (*it).max(*old.upgraded_millis));
+        let first_upgrade = upgrades.into_iter().filter(|&it| it > 0).min().unwrap_or(0);
+        new.upgrade_span_millis.set(*new.upgraded_millis - first_upgrade);
+        new.fence.change(|it| *it = it.merged_with(old.fence()));
         new.accounts.expect_from(&old.accounts, wanted);
         let mut annex = Vec::new();
         for account in old.accounts.iter().filter(|account| wanted(account.number())) {
@@ -151,14 +151,13 @@ impl Resharder {
     /// Has the new shard wait for the archive's earlier choices if an old one lacked them, once every old shard has been taken.
     #[must_use]
     pub fn awaiting_archive(mut self) -> Self {
-        let fence = &mut self.ledger.state.fence;
-        **fence = fence.waiting_through(self.wall.millis());
+        self.ledger.state.fence.change(|it| *it = it.waiting_through(self.wall.millis()));
         self
     }
 
     /// The new shard. It has no snapshot yet, and its time goes on from the old shards' as after an outage.
     pub fn finish(mut self) -> Ledger {
-        *self.ledger.state.calendar = Some(Calendar::resuming(self.time, self.wall));
+        self.ledger.state.calendar.set(Some(Calendar::resuming(self.time, self.wall)));
         self.ledger.state.accounts.finish_loading();
         self.ledger
     }

@@ -7,13 +7,17 @@
 //!   finds it, and adds that of the item as it leaves it. A bit that flips between two changes leaves a difference for good.
 //! - A snapshot writes only some profiles, so each has a check of its own.
 //! - A page of the idempotency table only grows, and has a CRC that is extended after each entry.
+//! - Anything small, such as a budget or the horizon, is [`Checked`] by itself. Counts of rows are compared with the rows.
 //!
 //! No check is stored or sent: a loader takes them anew. A value that is computed wrongly is summed as it is, and only the
 //! comparison between members catches that.
 
+use std::hash::{Hash, Hasher};
 use std::num::Wrapping;
+use std::ops::Deref;
 
 use crc_fast::{CrcAlgorithm, Digest};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::image::Sum;
 
@@ -40,6 +44,72 @@ pub fn check_of<const PAIRS: usize>(pairs: [[u64; 2]; PAIRS]) -> Sum {
         Wrapping(product as u64 ^ (product >> 64) as u64)
     };
     pairs.into_iter().enumerate().map(mix).sum()
+}
+
+/// Something small, with a running sum of its own.
+#[derive(Clone, Copy)]
+pub struct Checked<T> {
+    value: T,
+    check: Sum,
+}
+
+impl<T: Hash> Checked<T> {
+    pub fn new(value: T) -> Self {
+        Self { check: Fields::check_of(&value), value }
+    }
+
+    /// The one way to change it. What was unsound stays so.
+    pub fn change<R>(&mut self, change: impl FnOnce(&mut T) -> R) -> R {
+        self.check -= Fields::check_of(&self.value);
+        let result = change(&mut self.value);
+        self.check += Fields::check_of(&self.value);
+        result
+    }
+
+    pub fn set(&mut self, value: T) {
+        self.change(|it| *it = value);
+    }
+
+    pub fn is_sound(&self) -> bool {
+        self.check == Fields::check_of(&self.value)
+    }
+}
+
+impl<T: Hash + Default> Default for Checked<T> {
+    fn default() -> Self {
+        Self::new(T::default())
+    }
+}
+
+impl<T> Deref for Checked<T> {
+    type Target = T;
+
+    #[inline(always)]
+    fn deref(&self) -> &T {
+        &self.value
+    }
+}
+
+/// Hashes one field after another, with no state to set up.
+struct Fields(u64);
+
+impl Fields {
+    fn check_of(value: &impl Hash) -> Sum {
+        let mut fields = Self(0);
+        value.hash(&mut fields);
+        Wrapping(fields.finish())
+    }
+}
+
+impl Hasher for Fields {
+    #[inline]
+    fn write(&mut self, bytes: &[u8]) {
+        self.0 = xxh3_64_with_seed(bytes, self.0);
+    }
+
+    fn finish(&self) -> u64 {
+        self.0
+    }
 }
 
 /// The CRC of the bytes so far, however they were divided.

@@ -74,7 +74,7 @@ impl State {
         self.profiles.narrow(&scope);
         self.resolutions
             .narrow(|it| self.accounts.is_own(self.accounts.key(it.account)) || it.is_for_all(self.rules));
-        self.scope = Some(scope);
+        self.scope.set(Some(scope));
         self.tidying = self.accounts.has_foreign_rows().then_some(Tidying::Due);
     }
 

@@ -14,7 +14,7 @@ use crate::{
 };
 
 /// The entries that a log has of one epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Branch {
     /// The first of them.
     pub first: Point,
@@ -39,7 +39,7 @@ impl Branch {
 }
 
 /// The backup that a cluster was restored from.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Origin {
     /// The cluster that it was taken of.
     pub cluster: ClusterId,
@@ -50,7 +50,7 @@ pub struct Origin {
 }
 
 /// The latest branches of a log.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Listed", into = "Listed")]
 pub struct Lineage {
     /// What came before the log's first entry, if that is known to be a backup.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::{BucketId, Buckets, Configuration, Malformed, Reader, RulesVersion, ShardId, Slot, Split};
 
 /// A shard as of one entry.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Scope {
     /// The shard that ordered the entry.
     pub shard: ShardId,

@@ -46,6 +46,8 @@ pub struct Snapshot {
     sum: Sum,
     /// What is left of the [running sums](crate::self_check) as it began, after taking out what has been written.
     unaccounted: Sum,
+    /// Likewise of the count of rows.
+    uncounted: Sum,
 }
 
 impl Snapshot {
@@ -72,6 +74,7 @@ impl Snapshot {
         append_pair([number, zigzag(net.cast_signed())], goes_on, part);
         self.sum += account.digest();
         self.unaccounted -= account.check();
+        self.uncounted -= 1;
         if goes_on {
             self.unaccounted -= annexes.check_of(account);
             append_pair([zigzag(limit.cast_signed()), traits], account.annex.is_some(), part);
@@ -135,7 +138,11 @@ impl Accounts {
 
     pub fn begin_snapshot(&mut self, part_bytes: usize) {
         self.finish_edit();
-        self.snapshot = Snapshot { unaccounted: self.checks + self.annexes.checks(), ..Snapshot::default() };
+        self.snapshot = Snapshot {
+            unaccounted: self.checks + self.annexes.checks(),
+            uncounted: Wrapping(self.count()),
+            ..Snapshot::default()
+        };
         self.snapshot.scan.begin(self.table.all_groups(), part_bytes);
         for cut in self.table.cuts() {
             self.snapshot.scan.filling().push(CUT);
@@ -180,7 +187,7 @@ impl Accounts {
 
     /// Lists the finished snapshot's parts, and returns its digest.
     pub fn finish_snapshot(&self, parts: &mut Vec<PartKey>) -> Result<Sum, Damage> {
-        Damage::unless(self.snapshot.unaccounted.0 == 0, "accounts")?;
+        Damage::unless(self.snapshot.unaccounted.0 == 0 && self.snapshot.uncounted.0 == 0, "accounts")?;
         parts.extend((0..self.snapshot.parts).map(PartKey::Accounts));
         Ok(self.snapshot.sum)
     }

@@ -23,7 +23,7 @@ const MOST_APART: usize = 16;
 const END_OF_MILLIS: u64 = 1 << 48;
 
 /// Unix milliseconds, in whole buckets. They are in order, and no two touch.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Hash)]
 pub struct Holes(Vec<Range<u64>>);
 
 impl Holes {
@@ -122,7 +122,7 @@ impl IdempotencyTable {
     pub(super) fn forget_spent(&mut self, now_millis: u64) -> bool {
         // A page that ends in a hole may have IDs that only the horizon can take.
         let furthest = self.buckets.start_of(now_millis.saturating_sub(self.retry_window_millis));
-        if !self.holes().is_empty() && furthest > *self.horizon_millis {
+        if !self.holes().is_empty() && furthest > self.horizon_millis() {
             self.move_horizon(furthest);
             return true;
         } else if self.forget_pages_in_holes() {
@@ -143,26 +143,26 @@ impl IdempotencyTable {
 
     /// Forgets these IDs, and the others of their buckets.
     pub fn make_hole(&mut self, Range { start, end }: Range<u64>) {
-        if start.max(*self.horizon_millis) < end && end <= END_OF_MILLIS {
+        if start.max(self.horizon_millis()) < end && end <= END_OF_MILLIS {
             let hole = self.buckets.start_of(start)..self.buckets.end_of(end - 1);
             self.buckets.forget(hole.clone());
-            self.holes.add(hole);
+            self.holes.change(|it| it.add(hole));
             self.forget_pages_in_holes();
         }
     }
 
     /// For a horizon that has moved.
     pub(super) fn end_passed_holes(&mut self) {
-        let horizon = *self.horizon_millis;
+        let horizon = self.horizon_millis();
         if self.holes().first().is_some_and(|hole| hole.end <= horizon) {
-            self.holes.0.retain(|hole| hole.end > horizon);
+            self.holes.change(|it| it.0.retain(|hole| hole.end > horizon));
         }
         self.forget_pages_in_holes();
     }
 
     /// Returns whether there were any.
     fn forget_pages_in_holes(&mut self) -> bool {
-        let (holes, horizon, before) = (&*self.holes, *self.horizon_millis, self.pages.live_bytes());
+        let (holes, horizon, before) = (&*self.holes, self.horizon_millis(), self.pages.live_bytes());
         for hole in holes.as_slice() {
             self.pages.forget_if(hole.clone(), |span| holes.covers(&(span.start.max(horizon)..span.end)));
         }

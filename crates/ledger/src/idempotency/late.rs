@@ -107,7 +107,7 @@ impl IdempotencyTable {
         let (first, last) = (complete_before_millis / period, now_millis / period);
         let spans_meet = complete_before_millis <= now_millis
             && last - first < MOST_PERIODS
-            && first * period >= *self.horizon_millis
+            && first * period >= self.horizon_millis()
             && !self.holes.meets(&(first * period..now_millis + 1))
             && self.is_old(key.id, complete_before_millis);
         if !spans_meet && !Bug::TrustAnyArchive.is_planted() {

@@ -39,6 +39,7 @@ pub use streams::Streams;
 
 use crate::image::Sum;
 use crate::region::BATCH;
+use crate::self_check::Checked;
 use crate::undo::{UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
@@ -58,8 +59,8 @@ pub struct IdempotencyTable {
     streams: Streams,
     buckets: Buckets,
     /// IDs from before this millisecond are too old.
-    horizon_millis: Value<u64>,
-    holes: Value<Holes>,
+    horizon_millis: Value<Checked<u64>>,
+    holes: Value<Checked<Holes>>,
     retry_window_millis: u64,
     /// What the wall clocks said, unless slots tell the time. It is set as each entry begins, and so needs no undoing.
     pub wall_millis: Option<u64>,
@@ -86,7 +87,7 @@ impl IdempotencyTable {
             streams: Streams::new(retry_window_millis, pages.count_in(for_pages)),
             pages,
             buckets,
-            horizon_millis: Value::new(0),
+            horizon_millis: Value::default(),
             holes: Value::default(),
             retry_window_millis,
             wall_millis: None,
@@ -129,7 +130,11 @@ impl IdempotencyTable {
     }
 
     pub fn horizon_millis(&self) -> u64 {
-        *self.horizon_millis
+        **self.horizon_millis
+    }
+
+    pub fn has_sound_totals(&self) -> bool {
+        self.horizon_millis.is_sound() && self.holes.is_sound()
     }
 
     /// Where the search for a key starts.
@@ -158,7 +163,7 @@ impl IdempotencyTable {
 
     #[inline(always)]
     fn has_forgotten(&self, millis: u64) -> bool {
-        millis < *self.horizon_millis || self.holes.has(millis)
+        millis < **self.horizon_millis || self.holes.has(millis)
     }
 
     /// The short way to a reservation, for an ID that is not old, has nothing under it, and fits with nothing forgotten. It changes
@@ -233,12 +238,12 @@ impl IdempotencyTable {
 
     /// The nearest horizon that forgets `millis`, unless it is within the retry window.
     fn horizon_past(&self, millis: u64, now_millis: u64) -> Option<u64> {
-        let horizon = self.buckets.end_of(millis).max(*self.horizon_millis);
+        let horizon = self.buckets.end_of(millis).max(**self.horizon_millis);
         (horizon <= now_millis.saturating_sub(self.retry_window_millis)).then_some(horizon)
     }
 
     fn move_horizon(&mut self, horizon: u64) {
-        *self.horizon_millis = horizon;
+        self.horizon_millis.set(horizon);
         self.buckets.forget_before(horizon);
         self.pages.forget_before(horizon);
         self.end_passed_holes();
@@ -261,7 +266,7 @@ impl IdempotencyTable {
 
     /// Moves the horizon to `millis` at least, whatever the retry window.
     pub fn forget_before(&mut self, millis: u64) {
-        if millis > *self.horizon_millis {
+        if millis > **self.horizon_millis {
             self.move_horizon(self.buckets.end_of(millis - 1));
         }
     }
@@ -285,7 +290,7 @@ impl IdempotencyTable {
 
     /// Prepares to load this many pages, taken at this horizon.
     pub fn expect(&mut self, pages: usize, horizon_millis: u64) {
-        *self.horizon_millis = horizon_millis;
+        self.horizon_millis.set(horizon_millis);
         let page_bytes = self.pages.expect(pages);
         self.buckets.expect(page_bytes / PAGES_SHARE * BUCKETS_SHARE);
     }
@@ -294,7 +299,7 @@ impl IdempotencyTable {
     pub fn load(&mut self, hash_key: &HashKey, number: u64, bytes: &[u8]) -> Result<Sum, Malformed> {
         let (buckets, mut batch) = (&mut self.buckets, Vec::with_capacity(BATCH));
         let digest = self.pages.load(number, bytes, |account, id, block| {
-            if id.millis() >= *self.horizon_millis && !self.holes.has(id.millis()) {
+            if id.millis() >= **self.horizon_millis && !self.holes.has(id.millis()) {
                 batch.push((account, id, block));
             }
             if batch.len() == BATCH {

@@ -19,7 +19,7 @@ use super::stored_response::{Origin, StoredResponse};
 use super::streams::Stream;
 use crate::image::{STEP_BYTES, Sum};
 use crate::region::Region;
-use crate::self_check::Crc;
+use crate::self_check::{Checked, Crc};
 use crate::undo::{Array, Map, Saved, UndoStep, Value};
 use crate::{Damage, Memory, OutOfMemory, Part, PartKey};
 
@@ -53,7 +53,7 @@ struct Page {
     /// Only a page of an [early](Stream::is_early) stream has any.
     spans: Spans,
     /// How much of it the last snapshot has, and the digest of that.
-    stored: Option<(usize, Digest)>,
+    stored: Option<Checked<(usize, Digest)>>,
     /// See [`crate::self_check`].
     crc: Crc,
 }
@@ -396,7 +396,7 @@ impl Pages {
         for place in self.full.values().copied().chain(self.filling.into_iter().flatten()) {
             let Page { number, writer: PageWriter { length, .. }, stored, crc, .. } = self.pages[place];
             match stored {
-                Some((stored_length, digest)) if stored_length == length => snapshot.sum += digest.0,
+                Some(stored) if stored.is_sound() && stored.0 == length => snapshot.sum += stored.1.0,
                 _ => snapshot.owed.push_back(Owed {
                     place,
                     expected: crc,
@@ -444,7 +444,7 @@ impl Pages {
         if copied.len() == length {
             self.snapshot.is_damaged |= *crc != expected;
             let page = self.pages.edit(place);
-            page.stored = Some((length, *digest));
+            page.stored = Some(Checked::new((length, *digest)));
             self.snapshot.sum += digest.0;
             let bytes = std::mem::take(copied);
             self.snapshot.ready.push_back(Part { key: PartKey::IdempotencyTable(page.number), bytes });
@@ -492,7 +492,7 @@ impl Pages {
             found(account, id, block);
         }
         let digest = digest_of(number, bytes);
-        page.stored = Some((bytes.len(), digest));
+        page.stored = Some(Checked::new((bytes.len(), digest)));
         page.crc.extend_to(bytes);
         Ok(Wrapping(digest.0))
     }

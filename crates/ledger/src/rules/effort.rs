@@ -45,7 +45,7 @@ impl State {
         } else {
             EFFORT_OF_A_SHORT_RECORD
         };
-        *self.effort_spent = spent.saturating_add(effort as u64);
+        self.effort_spent.set(spent.saturating_add(effort as u64));
         Ok(())
     }
 
@@ -64,7 +64,7 @@ impl State {
 
     fn spent_unless_empty(&self, valid: &Valid) -> Result<u64, Outcome> {
         let earned = valid.framed.slot.0.saturating_mul(EFFORT_PER_SLOT);
-        let spent = earned.max(*self.effort_spent);
+        let spent = earned.max(**self.effort_spent);
         if spent - earned < EFFORT_AT_ONCE { Ok(spent) } else { Err(Outcome::OVERLOADED) }
     }
 }

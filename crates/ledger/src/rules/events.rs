@@ -149,13 +149,14 @@ impl State {
 
     /// Whether its purchase may have begun under an earlier release's rules, which kept no record.
     pub(super) fn is_before_upgrade(&self, id: RequestId) -> bool {
-        self.upgraded_millis > 0 && id.millis() <= self.upgraded_millis + RequestId::MOST_MILLIS_AHEAD
+        *self.upgraded_millis > 0 && id.millis() <= *self.upgraded_millis + RequestId::MOST_MILLIS_AHEAD
     }
 
     /// Whether it has no record for that reason. Where a restore has merged shards that were migrated at different times, an ID
     /// from between those has one if its old shard has taken an event that needs one. The error is a refusal.
     pub(super) fn lacks_record(&self, valid: &Valid, id: RequestId) -> Result<bool, Outcome> {
-        let is_before_all = self.is_before_upgrade(RequestId::new(id.millis() + self.upgrade_span_millis, 0));
+        let is_before_all =
+            self.is_before_upgrade(RequestId::new(id.millis() + *self.upgrade_span_millis, 0));
         if !self.is_before_upgrade(id) || is_before_all || (valid.is_remedy && valid.is_row) {
             return Ok(self.is_before_upgrade(id));
         } else if self.hold(&valid.command, id).is_some_and(|hold| hold.history == History::Events) {

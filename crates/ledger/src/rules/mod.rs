@@ -30,6 +30,7 @@ use crate::idempotency::{Detail, Framed, IdempotencyTable, RequestKey, StoredRes
 use crate::live_account::{Decided, LiveAccount};
 use crate::profiles::{LABEL_BYTES, ProfileRow, Profiles};
 use crate::resolutions::Resolutions;
+use crate::self_check::Checked;
 use crate::tidying::Tidying;
 use crate::trail::{Balances, Notes};
 use crate::undo::{UndoStep, Value};
@@ -130,24 +131,24 @@ pub struct State {
     /// The shard that began the log.
     first_shard: ShardId,
     /// That of the last entry that had one. It changes only with a committed entry.
-    pub scope: Option<Scope>,
+    pub scope: Checked<Option<Scope>>,
     /// This is no part of the state.
     pub tidying: Option<Tidying>,
     pub hash_key: HashKey,
     /// Those of the settings, and those that are in force.
-    first_budgets: Budgets,
-    budgets: Value<Budgets>,
+    first_budgets: Checked<Budgets>,
+    budgets: Value<Checked<Budgets>>,
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub idempotency_table: IdempotencyTable,
     pub resolutions: Resolutions,
-    pub fence: Value<Fence>,
+    pub fence: Value<Checked<Fence>>,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
     /// See [`Start::upgraded_millis`](crate::Start::upgraded_millis). No command changes it.
-    pub upgraded_millis: u64,
+    pub upgraded_millis: Checked<u64>,
     /// How much earlier that was on the first of the shards that a restore has merged into this one.
-    pub upgrade_span_millis: u64,
+    pub upgrade_span_millis: Checked<u64>,
     /// As of the entry that is being applied. It is set as each begins, and so needs no undoing.
     pub lineage: Lineage,
     /// Likewise.
@@ -157,8 +158,8 @@ pub struct State {
     /// Lent to the latest answer.
     payload: Vec<u8>,
     /// How much effort has been used or has lapsed since slot 0, as of the last request that took any.
-    pub effort_spent: Value<u64>,
-    pub calendar: Value<Option<crate::Calendar>>,
+    pub effort_spent: Value<Checked<u64>>,
+    pub calendar: Value<Checked<Option<crate::Calendar>>>,
     /// The later of ledger time and the wall clocks. It is set as each entry begins.
     pub latest_millis: u64,
 }
@@ -176,25 +177,25 @@ impl State {
         }
         let mut state = Self {
             first_shard: shard,
-            scope: None,
+            scope: Checked::default(),
             tidying: None,
             hash_key,
-            first_budgets,
-            budgets: Value::new(first_budgets),
+            first_budgets: Checked::new(first_budgets),
+            budgets: Value::new(Checked::new(first_budgets)),
             accounts: Accounts::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
             resolutions: Resolutions::new(),
             fence: Value::default(),
             notes: None,
-            upgraded_millis: 0,
-            upgrade_span_millis: 0,
+            upgraded_millis: Checked::default(),
+            upgrade_span_millis: Checked::default(),
             lineage: Lineage::default(),
             rules: RulesVersion::CURRENT,
             swept_for_room: 0,
             payload: Vec::new(),
-            effort_spent: Value::new(0),
-            calendar: Value::new(None),
+            effort_spent: Value::default(),
+            calendar: Value::default(),
             latest_millis: 0,
         };
         state.share_out_budgets();
@@ -202,12 +203,25 @@ impl State {
     }
 
     pub fn budgets(&self) -> Budgets {
-        *self.budgets
+        **self.budgets
     }
 
     /// The budgets in force, if they are not those of the settings.
     pub fn raised_budgets(&self) -> Option<Budgets> {
-        Some(*self.budgets).filter(|&budgets| budgets != self.first_budgets)
+        Some(self.budgets()).filter(|&budgets| budgets != *self.first_budgets)
+    }
+
+    /// Whether all that an image takes from it is as it was left.
+    pub fn has_sound_totals(&self) -> bool {
+        self.scope.is_sound()
+            && [&self.first_budgets, &self.budgets].into_iter().all(Checked::is_sound)
+            && [&self.upgraded_millis, &self.upgrade_span_millis, &self.effort_spent]
+                .into_iter()
+                .all(Checked::is_sound)
+            && self.fence.is_sound()
+            && self.calendar.is_sound()
+            && self.idempotency_table.has_sound_totals()
+            && self.profiles.has_sound_totals()
     }
 
     /// Returns false, and changes nothing, if that is more than the ledger has reserved. No budget is ever lowered, so a
@@ -215,7 +229,7 @@ impl State {
     pub fn raise_budgets(&mut self, wanted: Budgets) -> bool {
         let is_possible = self.first_budgets.can_grow_to(wanted);
         if is_possible {
-            *self.budgets = self.budgets.raised_to(wanted);
+            self.budgets.change(|it| *it = it.raised_to(wanted));
             self.share_out_budgets();
         }
         is_possible
@@ -265,7 +279,7 @@ impl State {
 
     /// A shard that has no account yet has had no choice either.
     pub fn fence(&self) -> Fence {
-        if self.accounts.count() == 0 && self.fence.is_default() { Fence::NEEDLESS } else { *self.fence }
+        if self.accounts.count() == 0 && self.fence.is_default() { Fence::NEEDLESS } else { **self.fence }
     }
 
     /// How much of `account_memory` is taken.
@@ -437,7 +451,7 @@ impl State {
     }
 
     fn upgrade_state(&self) -> UpgradeState {
-        match self.upgraded_millis {
+        match *self.upgraded_millis {
             _ if self.rules < RulesVersion::RELEASE_0_5 => UpgradeState::Unfinalized,
             0 => UpgradeState::NeverMigrated,
             _ => UpgradeState::Migrated,
@@ -652,7 +666,7 @@ impl State {
         // An earlier release took any currency on an account that had none.
         let id = valid.command.request.id;
         let may_be_migrated = match self.rules < RulesVersion::CHECKED {
-            true => id.millis() < self.upgraded_millis,
+            true => id.millis() < *self.upgraded_millis,
             false => self.is_before_upgrade(id),
         };
         let named = valid.currency.filter(|_| !may_be_migrated);
@@ -681,7 +695,8 @@ impl State {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
         if self.accounts.count() == 0 && self.rules >= RulesVersion::RELEASE_0_5 && kind != Kind::AUTHORIZE {
-            *self.fence = self.fence();
+            let fence = self.fence();
+            self.fence.set(fence);
         }
         // An authorization needs none, and must leave the same state by either way.
         let mut room =

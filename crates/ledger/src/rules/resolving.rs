@@ -143,7 +143,7 @@ impl State {
             }
             ResolvingMode::AskIfBound => return Ok(Ending::Bound(self.fence().is_bound())),
             ResolvingMode::EndBinding => {
-                *self.fence = self.fence.bound_from(key.0);
+                self.fence.change(|it| *it = it.bound_from(key.0));
                 return Ok(Ending::Bound(true));
             }
             ResolvingMode::Apply | ResolvingMode::Vouch | ResolvingMode::Keep | ResolvingMode::Read => {}

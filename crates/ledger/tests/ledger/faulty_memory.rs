@@ -3,12 +3,14 @@
 use std::fs::{self, File};
 use std::os::unix::fs::FileExt;
 
-use clockwork_ledger::SnapshotStep;
+use clockwork_ledger::{Damage, SnapshotStep};
 use types::EventClass::Row;
-use types::{Choice, Event, Instruction, Kind, Outcome, RequestId, Settings, ShardId, Step};
+use types::{
+    Budgets, Choice, Clocks, Event, Instruction, Kind, Outcome, RequestId, Settings, ShardId, Step, UnixTime,
+};
 
 use crate::resolutions::choose;
-use crate::support::{Ask, START_MILLIS, Shard};
+use crate::support::{Ask, START_MILLIS, Shard, tiny};
 
 /// A number that no other test has in its memory.
 fn marked(line: u32) -> u64 {
@@ -35,9 +37,14 @@ fn flip(word: u64) {
     assert!(flips > 0, "the number is nowhere in memory");
 }
 
-fn shard() -> Shard {
+/// It is on the heap, where [`flip`] reaches its small fields too.
+fn shard_with(settings: Settings) -> Box<Shard> {
+    Box::new(Shard::new(settings))
+}
+
+fn shard() -> Box<Shard> {
     let mut shard =
-        Shard::new(Settings { account_memory: 1 << 20, id_memory: 1 << 20, ..Settings::default() });
+        shard_with(Settings { account_memory: 1 << 20, id_memory: 1 << 20, ..Settings::default() });
     let id = shard.new_id();
     shard.ask(&Ask::open(1, id, i64::MAX / 2, 0, &[0; 8]).annotated(978, false));
     shard
@@ -48,24 +55,28 @@ fn instruct(shard: &mut Shard, instruction: Instruction) {
     assert_eq!(shard.ask(&Ask::instruct(1, id, instruction)).outcome, Outcome::OK);
 }
 
+fn end_of_snapshot(shard: &mut Shard) -> Option<Damage> {
+    loop {
+        match shard.ledger.poll_snapshot() {
+            SnapshotStep::Damaged(damage) => return Some(damage),
+            SnapshotStep::Done(_) => return None,
+            SnapshotStep::Working | SnapshotStep::Part(_) => {}
+        }
+    }
+}
+
 #[track_caller]
 fn expect_damage_in(what: &str, shard: &mut Shard) {
     // It must not be forgotten once it has been reported.
     for _ in 0..2 {
         shard.ledger.begin_snapshot(4_096);
-        let damage = loop {
-            match shard.ledger.poll_snapshot() {
-                SnapshotStep::Damaged(damage) => break damage,
-                SnapshotStep::Done(_) => panic!("the snapshot has passed"),
-                SnapshotStep::Working | SnapshotStep::Part(_) => {}
-            }
-        };
+        let damage = end_of_snapshot(shard).expect("the snapshot must not pass");
         assert_eq!(damage.to_string(), format!("{what} have changed in memory without any request"));
     }
 }
 
 /// Account 2 has `balance`, which no stored answer has, and was the last to be edited.
-fn with_a_balance(balance: u64) -> Shard {
+fn with_a_balance(balance: u64) -> Box<Shard> {
     let mut shard = shard();
     shard.open(2, balance as i64, 0, &[]);
     shard.send_new(Kind::READ, 2, 0);
@@ -150,4 +161,70 @@ fn a_flipped_resolution_fails_the_snapshot() {
     shard.snapshot(4_096);
     flip(purchase);
     expect_damage_in("resolutions", shard);
+}
+
+/// Its `account_memory` has been raised to a number that no other test has.
+fn with_a_raised_budget(line: u32) -> (Box<Shard>, u64) {
+    let mut shard = shard_with(Settings { account_memory: 1 << 23, ..tiny() });
+    let budget = marked(line) % (1 << 24) + (1 << 23);
+    raise(&mut shard, Budgets { account_memory: budget, id_memory: 0 });
+    shard.snapshot(4_096);
+    (shard, budget)
+}
+
+fn raise(shard: &mut Shard, budgets: Budgets) {
+    assert_eq!(shard.ask(&budgets.request(RequestId(0), &mut [0; 8]).into()).outcome, Outcome::OK);
+}
+
+#[test]
+fn a_flipped_budget_fails_the_snapshot_even_once_it_is_raised_again() {
+    let (mut shard, budget) = with_a_raised_budget(line!());
+    flip(budget);
+    expect_damage_in("budgets or totals", &mut shard);
+    raise(&mut shard, Budgets { account_memory: budget + 8, id_memory: 0 });
+    expect_damage_in("budgets or totals", &mut shard);
+}
+
+#[test]
+fn a_budget_that_flips_during_a_snapshot_fails_it() {
+    let (mut shard, budget) = with_a_raised_budget(line!());
+    shard.ledger.begin_snapshot(4_096);
+    flip(budget);
+    assert!(end_of_snapshot(&mut shard).is_some());
+}
+
+#[test]
+fn a_flipped_horizon_fails_the_snapshot() {
+    let shard = &mut shard_with(Settings { account_memory: 1 << 20, ..tiny() });
+    shard.now_millis += marked(line!()) % (1 << 32);
+    for account in 0..200 {
+        shard.now_millis += 10;
+        assert_eq!(shard.open(account, 0, 0, &[]), Outcome::OK);
+    }
+    let horizon = shard.ledger.stats().horizon_millis;
+    assert!(horizon > START_MILLIS);
+    shard.snapshot(4_096);
+    flip(horizon);
+    expect_damage_in("budgets or totals", shard);
+}
+
+#[test]
+fn a_flipped_ledger_time_fails_the_snapshot_after_later_entries() {
+    let shard = &mut shard();
+    shard.now_millis += marked(line!()) % (1 << 32);
+    let time = UnixTime(shard.now_millis * 1_000_000);
+    shard.clocks = Some(Clocks::accepted(time));
+    shard.send_new(Kind::READ, 1, 0);
+    flip(time.0);
+    shard.send_new(Kind::READ, 1, 0);
+    expect_damage_in("budgets or totals", shard);
+}
+
+#[test]
+fn a_flipped_digest_of_the_last_entry_fails_the_snapshot() {
+    let shard = &mut shard();
+    shard.send(Kind::READ, 1, RequestId(marked(line!()).into()), 0);
+    flip(shard.ledger.applied().digest.0);
+    shard.send_new(Kind::READ, 1, 0);
+    expect_damage_in("budgets or totals", shard);
 }
