@@ -96,27 +96,6 @@ impl Sources {
         }
     }
 
-    /// Refuses `last` as the position of a reader's last change, if the shard that it names has no entry there.
-    fn expect_entry_at(&self, last: FeedPosition) -> Result<(), FeedError> {
-        let shard = last.shard();
-        if !last.is_within_slot() || self.shards_in(last.slot).all(|it| it != shard) {
-            return Ok(());
-        }
-        let head = match self.entry_from(shard, last.slot) {
-            // It may be the very last that the feed has dropped, or the last of the backup. If not, the reading fails.
-            Err(FeedError::Behind { .. }) => return Ok(()),
-            head => head?,
-        };
-        let kept = head.after.slot;
-        if head.point.slot == last.slot {
-            Ok(())
-        } else if self.is_first_since_restore(&head) {
-            Err(FeedError::LostInRestore(kept))
-        } else {
-            Err(FeedError::NoSuchChange { position: last, kept })
-        }
-    }
-
     /// Where the cluster's own changes begin: at the first slot, or behind the backup from which it was restored. Reading from there
     /// fails if the feed no longer reaches back that far.
     pub fn beginning(&self) -> Result<FeedPosition, FeedError> {
@@ -138,35 +117,34 @@ impl Sources {
         Bookmark { position, history }: Bookmark,
     ) -> Result<BTreeMap<ShardId, Branch>, FeedError> {
         let slot = position.slot;
-        let branches =
-            self.of_each_shard_in(slot, |shard| self.entry_from(shard, slot).map(|it| it.branch()))?;
+        self.expect_reached(position).map_err(|error| match error {
+            FeedError::BeyondTheEnd(_) => FeedError::OtherBookmark,
+            error => error,
+        })?;
+        let heads = self.of_each_shard_in(slot, |shard| self.entry_from(shard, slot))?;
+        let branches: BTreeMap<_, _> = heads.iter().map(|(&shard, head)| (shard, head.branch())).collect();
         if HistoryId::of(branches.values()) == history {
             return Ok(branches);
         }
-        // These can say what to undo.
-        self.expect_no_loss_around(position)?;
-        self.expect_entry_at(position).and(Err(FeedError::OtherBookmark))
+        for (&shard, next) in &heads {
+            self.expect_no_loss_around(shard, slot, next)?;
+        }
+        Err(FeedError::OtherBookmark)
     }
 
-    /// Refuses the position of a change if some shard was between an accepted loss and its next entry then, or its own shard was
-    /// between two epochs. Whoever read that far before the loss has changes that were given up.
-    fn expect_no_loss_around(&self, position: FeedPosition) -> Result<(), FeedError> {
-        let slot = position.slot;
-        let check = |shard| {
-            let (ended, is_own) =
-                (self.ended(shard)?, position.is_within_slot() && shard == position.shard());
-            if !is_own && !ended.iter().any(|it| it.loss.is_some()) {
-                return Ok(());
-            }
-            let next = self.entry_from(shard, slot)?;
-            let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
-            match begins_epoch && slot < next.point.slot {
-                true if is_loss_after(&ended, kept) => Err(FeedError::MayBeLost { shard, kept, slot }),
-                true if is_own => self.expect_entry_at(position),
-                _ => Ok(()),
-            }
-        };
-        self.of_each_shard_in(slot, check).map(drop)
+    /// Refuses a `slot` that lies between a restore or an accepted loss and the shard's `next` entry. Whoever read that far before
+    /// has changes that were given up, and only then can the shard say since when.
+    fn expect_no_loss_around(&self, shard: ShardId, slot: Slot, next: &BlockHeader) -> Result<(), FeedError> {
+        let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
+        if slot == next.point.slot {
+            Ok(())
+        } else if self.is_first_since_restore(next) {
+            Err(FeedError::LostInRestore(kept))
+        } else if begins_epoch && is_loss_after(&self.ended(shard)?, kept) {
+            Err(FeedError::MayBeLost { shard, kept, slot })
+        } else {
+            Ok(())
+        }
     }
 
     /// The error for a reader that has `read` what the shard does not go on from.

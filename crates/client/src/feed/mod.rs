@@ -127,26 +127,15 @@ pub enum FeedError {
         slot = .0.slot
     )]
     NoBookmark(FeedPosition),
-    /// Some shard does not have what was read up to the bookmark.
+    /// Some shard does not have what was read up to the bookmark, and no record says where the two histories part. Their slots
+    /// may overlap in any way, so neither the entries near the bookmark nor the end of the log can tell.
     #[error(
         "that position is not this cluster's, or is of a history that `recover accept-loss` has given up; \
-         read again from the oldest position, and compare"
+         read again from the oldest position, and compare; if this cluster was restored from a backup, also undo what you \
+         took from any other feed after the backup's slot"
     )]
     OtherBookmark,
-    /// The reader's last change is none of this cluster's.
-    #[error(
-        "this cluster has no change at {position}, where shard {}'s last entry before it is at slot {kept}; either the position \
-         is another cluster's, or `recover accept-loss` gave it up: then undo what you took from that shard after slot {kept}, \
-         and go on from the next slot",
-        position.shard().0
-    )]
-    NoSuchChange {
-        /// Of that change.
-        position: FeedPosition,
-        /// The shard's last entry before it.
-        kept: Slot,
-    },
-    /// The position lies beyond the end of this cluster's log, which is at this slot.
+    /// A new reader's slot lies beyond the end of this cluster's log, which is at this slot.
     #[error(
         "that position is not this cluster's, whose log ends at slot {0}; if this one was restored from a backup, \
          undo what you took from any other feed after the backup's slot, and start again from the oldest position"

@@ -59,12 +59,12 @@ impl FeedReader {
         if from != FeedPosition::start_of(from.slot) {
             return Err(FeedError::NoBookmark(from));
         }
+        sources.expect_reached(from)?;
         Self::resume(sources, from, BTreeMap::new())
     }
 
     /// One that goes on from a [bookmark](Self::bookmarks), which is refused unless every shard still has what was read up to it.
     pub fn start_at(sources: &Sources, from: Bookmark) -> Result<Self, FeedError> {
-        sources.expect_reached(from.position)?;
         let explain = |error| {
             let FeedError::Behind { shard, oldest } = error else { return error };
             let origin = sources.lineage(ShardId(shard)).ok().and_then(|lineage| lineage.origin);
@@ -81,7 +81,6 @@ impl FeedReader {
         from: FeedPosition,
         read: BTreeMap<ShardId, Branch>,
     ) -> Result<Self, FeedError> {
-        sources.expect_reached(from)?;
         // Each has at most one message for a shard.
         let ((failed, failures), (started, fetchers)) = (unbounded(), unbounded());
         let (followed, needed) = (Followed::default(), AtomicU64::default());

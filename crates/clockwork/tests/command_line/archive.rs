@@ -17,6 +17,9 @@ use crate::support::{
 pub const SIZES: &str =
     "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set feed_bytes=4MiB";
 
+/// The only advice that is right wherever two histories have parted.
+const READ_AGAIN: &str = "has given up; read again from the oldest position, and compare";
+
 pub fn serving_with_a_feed() -> Harness {
     let harness = Harness::started(&Layout::small(PAIR).with_feed());
     harness.decide("open --account 1 --balance 1000").exits(0);
@@ -374,8 +377,12 @@ fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_rea
     let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)).with_feed());
     harness.decide("open --account 1 --balance 1000").exits(0);
     switch_disks(&mut harness, "common", "common");
-    harness.decide("authorize --account 1 --amount 5").exits(0);
+    let kept = harness.decide("authorize --account 1 --amount 5").exits(0).json()["slot"].as_u64();
     switch_disks(&mut harness, "kept", "common");
+    // Both lives begin at about the same slot.
+    eventually("a later slot", || {
+        (harness.decide("balance --account 1").exits(0).json()["slot"].as_u64() > kept).then_some(())
+    });
     harness.decide("authorize --account 1 --amount 2").exits(0);
     let lost = last_bookmark(&harness);
     harness.run("archive --to out --until-now").exits(0);
@@ -383,7 +390,7 @@ fn a_change_that_another_history_has_in_slots_that_the_archive_has_passed_is_rea
 
     switch_disks(&mut harness, "given-up", "kept");
     harness.decide("authorize --account 1 --amount 3").exits(0);
-    harness.run(&format!("feed --after {lost} --until-now")).fails_with("has no change at");
+    harness.run(&format!("feed --after {lost} --until-now")).fails_with(READ_AGAIN);
     harness.run("archive --to out --until-now").exits(0);
     wait_for_amounts(harness.path(), &[3, 5, 1000]);
     assert_eq!(count_lost_files(harness.path()), 1);
@@ -418,11 +425,15 @@ fn a_bookmark_is_refused_if_any_shard_has_another_history_up_to_it() {
     assert_eq!(resume(&harness, "after", &common).exits(0).json(), kept);
     assert_eq!(resume(&harness, "from", &kept).exits(0).json(), kept);
     assert_eq!(resume(&harness, "after", &kept).exits(0).stdout, "");
-    resume(&harness, "after", &lost).fails_with("has no change at");
-    // The same slot and place, as a lost history has them whose clocks were ahead.
+    resume(&harness, "after", &lost).fails_with(READ_AGAIN);
+    // Either life may have got further, so the lost change may lie before the kept one, at its very position, or beyond the log's end.
     let (_, history) = lost["bookmark"].as_str().unwrap().split_once('@').unwrap();
-    let twin = format!("feed --after {}.{}@{history} --until-now", kept["slot"], kept["place"]);
-    harness.run(&twin).fails_with("has given up");
+    let slot = kept["slot"].as_u64().unwrap();
+    for slot in [slot - 1, slot, slot + 1, slot + 3_600_000] {
+        harness
+            .run(&format!("feed --after {slot}.{}@{history} --until-now", kept["place"]))
+            .fails_with(READ_AGAIN);
+    }
 }
 
 #[test]

@@ -277,7 +277,8 @@ fn a_restored_feed_refuses_a_position_that_the_old_cluster_gave_after_the_backup
 
     for lost in [slot + 1, slot + 1_000] {
         for start in [format!("--after {lost}.0@0123456789"), format!("--from {}", lost + 1)] {
-            clockwork(new, &format!("feed {start} --until-now")).fails_with("restored from a backup");
+            clockwork(new, &format!("feed {start} --until-now"))
+                .fails_with(&format!("restored from a backup at slot {slot};"));
         }
     }
     clockwork(new, "feed --from oldest --until-now").exits(0).says("credit");
