@@ -7,7 +7,7 @@ import random
 from dataclasses import dataclass, field
 
 import pytest
-from processes import Cluster, eventually
+from processes import SEED, Cluster, eventually
 from stories import REQUESTS, Story, purchases, refunds
 
 from clients import PASSING_CODES, Curl, Line, leaving, life_cycle, message, new_key
@@ -158,9 +158,7 @@ def with_losses_and_repeats(story, chance):
 
 @pytest.fixture
 def chance():
-    seed = random.randrange(2**32)
-    print(f"to repeat this run, use the seed {seed}")
-    return random.Random(seed)
+    return random.Random(SEED)
 
 
 def keyed_cluster(folder, options="--shards 2"):
