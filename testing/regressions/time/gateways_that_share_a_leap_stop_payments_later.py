@@ -7,7 +7,7 @@ Expected: new payments are decided throughout the time that the leap had shown. 
 
 import time
 
-from _operating import verdict
+from _operating import need, verdict
 from _with_archive import WithArchive
 from lib import OUT, Wire, give_up
 
@@ -29,7 +29,8 @@ c.step_to(0)
 c.await_gap(0)
 
 c.step_to(first - 20 - time.time())
-c.await_gap(c.offset)
+# A credit cannot show this gap, as the leap's IDs may leave no memory for it.
+need("status shows no gap", lambda: "behind most wall clocks" in c.cli("status").stdout)
 c.accept_time()
 if c.now() > first:
     give_up("the time of the leap came too soon")
@@ -37,4 +38,4 @@ wire, outcomes = Wire(c, "r0s0", timeout=30), []
 while c.now() < last and "too_old" not in outcomes:
     outcomes.append(OUT[wire.one(1, c.new_id(), 1, 1)[0]])
     time.sleep(0.2)
-verdict("too_old" not in outcomes, f"an hour after a leap of {last - first:.0f} s, new payments got {sorted(set(outcomes))}")
+verdict(not {"too_old", "overloaded"} & set(outcomes), f"an hour after a leap of {last - first:.0f} s, new payments got {sorted(set(outcomes))}")
