@@ -62,6 +62,12 @@ pub struct Args {
     /// Where the cluster's folder is made, and so which disk it uses [default: the temporary folder]
     #[arg(long, value_name = "D", help_heading = "Cluster")]
     dir: Option<PathBuf>,
+    // This shows what an archiver costs payments on their own machine. It is off because a cluster's archivers belong on other
+    // machines, and the archive grows by 5 GB in a minute of the peak. Turn it on to size a cluster whose archiver shares a node's
+    // machine. See journal/decisions/archiver-beside-the-peak.md.
+    /// Run an archiver too, which writes to a temporary folder in D [default: beside the cluster's]
+    #[arg(long, value_name = "D", help_heading = "Cluster", conflicts_with = "previous")]
+    archiver: Option<Option<PathBuf>>,
     /// Keep the cluster file and the nodes' logs, as a run that fails always does
     #[arg(long, help_heading = "Cluster")]
     pub(crate) keep_logs: bool,
@@ -112,6 +118,10 @@ pub struct Args {
 impl Args {
     pub(crate) fn parent(&self) -> PathBuf {
         self.dir.clone().unwrap_or_else(std::env::temp_dir)
+    }
+
+    pub(crate) fn parent_of_archive(&self) -> Option<PathBuf> {
+        self.archiver.clone().map(|given| given.unwrap_or_else(|| self.parent()))
     }
 }
 

@@ -12,6 +12,7 @@ use tempfile::TempDir;
 use types::{NodeId, NodeSet};
 
 use crate::bench::Args;
+use crate::bench::archiver::{self, Archiver, Look};
 use crate::bench::history::History;
 use crate::bench::sample::{Sample, Sampler};
 use crate::bench::scenario::Scenario;
@@ -29,6 +30,7 @@ pub(crate) struct Measurement<'a> {
     pub setup: &'a Setup,
     pub harness: Harness,
     sampler: Option<Sampler>,
+    archiver: Option<Archiver>,
     /// When the load began, to within a tenth of a second.
     began: Instant,
     opening: Duration,
@@ -62,11 +64,13 @@ impl Run {
 impl<'a> Measurement<'a> {
     pub fn new(args: &Args, setup: &'a Setup, binary: &Path, interrupt: Arc<AtomicBool>) -> Result<Self> {
         let (memory, load) = (net::host::usable_memory(), Some(setup.load()));
+        let archive = args.parent_of_archive().as_deref().map(archiver::Folder::create).transpose()?;
         let layout = Layout::fitting(setup.grid, memory, &args.parent(), load, Some(&args.overrides))?
             .hashed_with(setup.hash_key())
             .with_feed()
-            .set("touch_id_memory", setup.takes_ids_quickly())
-            .with(&args.overrides);
+            .set("touch_id_memory", setup.takes_ids_quickly());
+        let layout =
+            archive.iter().fold(layout, |layout, folder| folder.name_in(layout)).with(&args.overrides);
         // The wait for the decision shows nothing, and would take most of the run.
         let is_hasty =
             setup.scenario == Scenario::Replace && !args.overrides.iter().any(|it| it.sets(REPLACE_AFTER));
@@ -81,7 +85,8 @@ impl<'a> Measurement<'a> {
             None => Harness::create(binary, &args.parent(), "bench", &layout)?,
         };
         let (harness, began) = (harness.interrupted_by(interrupt), Instant::now());
-        Ok(Self { setup, harness, sampler: None, began, opening: Duration::ZERO, told_at: began })
+        let archiver = archive.map(|folder| Archiver::start(binary, harness.local(), folder)).transpose()?;
+        Ok(Self { setup, harness, sampler: None, archiver, began, opening: Duration::ZERO, told_at: began })
     }
 
     /// Starts the cluster, and returns when its accounts are open and the load has begun.
@@ -186,6 +191,11 @@ impl<'a> Measurement<'a> {
             opening: self.opening,
             retry_window: Duration::from_millis(self.harness.cluster().settings.retry_window_millis),
         }
+    }
+
+    /// What was seen of the archiver, if there is one.
+    pub fn end_archiver(&mut self) -> Result<Vec<Look>> {
+        self.archiver.take().map_or(Ok(Vec::new()), Archiver::finish)
     }
 
     /// Ends every process and removes the nodes' data. The folder has the logs.

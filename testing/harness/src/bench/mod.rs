@@ -5,6 +5,7 @@
 //! afterwards are the latencies and the samples cut into spans, and the history checked, so that none of that work
 //! is in the figures.
 
+mod archiver;
 mod args;
 mod comeback;
 mod history;
@@ -48,8 +49,8 @@ pub fn run(args: &Args, binary: &Path, interrupt: Arc<AtomicBool>) -> anyhow::Re
 
     let mut measurement = Measurement::new(args, &setup, binary, interrupt)?;
     let played = measurement.start(&history).and_then(|()| scenario::play(&mut measurement, &history));
-    let folder = measurement.end();
-    let report = played.and_then(|(run, finding)| Report::new(&setup, run, finding, &history));
+    let (looks, folder) = (measurement.end_archiver(), measurement.end());
+    let report = played.and_then(|(run, finding)| Report::new(&setup, run, finding, &looks?, &history));
     if args.keep_logs || !report.as_ref().is_ok_and(Report::is_sound) {
         eprintln!("the nodes' logs are in {}", folder.keep().display());
     }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use load::{Audited, Figures, Latency, Span, TICK};
 use serde::Serialize;
 
+use crate::bench::archiver::{Archived, Look};
 use crate::bench::history::History;
 use crate::bench::measurement::Run;
 use crate::bench::sample::Sample;
@@ -55,6 +56,7 @@ struct Measured {
     /// Each whole ten seconds, in turn.
     windows: Vec<Figures>,
     usage: Usage,
+    archiver: Option<Archived>,
 }
 
 /// The memory and the disk of all nodes, at a time from the start of the load.
@@ -66,7 +68,13 @@ struct Level {
 }
 
 impl Report {
-    pub(crate) fn new(setup: &Setup, run: Run, finding: Finding, history: &History) -> anyhow::Result<Self> {
+    pub(crate) fn new(
+        setup: &Setup,
+        run: Run,
+        finding: Finding,
+        looks: &[Look],
+        history: &History,
+    ) -> anyhow::Result<Self> {
         let figures = |times| run.span(run.instants(&times)).figures;
         let warm = setup.steps[0].measured.start;
         let measure = |Step { rate, mut measured }| {
@@ -81,7 +89,8 @@ impl Report {
             let ends =
                 (1..).map(|count| measured.start + WINDOW * count).take_while(|&end| end <= measured.end);
             let windows = ends.map(|end| figures(end - WINDOW..end)).collect();
-            Measured { rate, from_s, to_s, span: run.span(span.clone()), windows, usage: run.usage(span) }
+            let (usage, archiver) = (run.usage(span.clone()), Archived::of(looks, span.clone()));
+            Measured { rate, from_s, to_s, span: run.span(span), windows, usage, archiver }
         };
         let steps: Vec<_> = setup.steps.iter().cloned().map(measure).collect();
         let held = steps.iter().filter(|step| step.was_held());
@@ -139,7 +148,8 @@ impl Report {
                 )?;
             }
         }
-        chief.usage.describe(f, chief.span.figures.answered_per_s)
+        chief.usage.describe(f, chief.span.figures.answered_per_s)?;
+        chief.archiver.map_or(Ok(()), |archiver| write!(f, "{archiver}"))
     }
 
     fn describe_check(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

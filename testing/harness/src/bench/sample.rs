@@ -128,7 +128,7 @@ fn sample(
     Sample { at, nodes, load, disk_bytes: folders.sum(), stolen_s: load::stolen_seconds() }
 }
 
-fn look_at(pid: u32) -> Option<NodeSample> {
+pub(crate) fn look_at(pid: u32) -> Option<NodeSample> {
     let process = Process::new(pid as i32).ok()?;
     let stat = process.stat().ok()?;
     Some(NodeSample {
