@@ -1,6 +1,7 @@
 //! The columns, each with the part of a change that it holds. `docs/operating/archive.md` lists them.
 
 use std::io::Write;
+use std::ops::Deref;
 
 use client::feed::{Change, FeedPosition};
 use types::feed::Detail;
@@ -22,24 +23,44 @@ impl Column {
     }
 }
 
-/// How to get a column's value from a change, and how to put it back.
-pub enum Field {
-    Number(fn(&Change) -> i64, fn(&mut Change, i64)),
-    /// It is null where it is zero.
-    Rare(fn(&Change) -> u64, fn(&mut Change, u64)),
-    /// A small number that a request need not have.
-    Code(fn(&Change) -> Option<u16>, fn(&mut Change, u16)),
-    /// One of a few words.
-    Name(fn(&Change) -> &'static str, fn(&mut Change, &str) -> Option<()>),
-    /// It is null where it is empty.
-    Text(fn(&Change) -> &str, fn(&mut Change, &str)),
-    /// Plain bytes, since Spark refuses a file with a column of Parquet's type for UUIDs.
-    Id(fn(&Change) -> Option<RequestId>, fn(&mut Change, RequestId)),
-    /// Up to 255 bytes, which are appended to a buffer. It is null where there are none.
-    Bytes(fn(&Change, &mut Vec<u8>), fn(&mut Change, &[u8]) -> Option<()>),
+/// A change whose annotations have been decoded, as seven columns need them.
+pub struct Row<'a> {
+    change: &'a Change,
+    annotations: Annotations<'a>,
 }
 
-const fn number(name: &'static str, get: fn(&Change) -> i64, set: fn(&mut Change, i64)) -> Column {
+impl<'a> Row<'a> {
+    pub fn new(change: &'a Change) -> Self {
+        Self { change, annotations: change.annotations() }
+    }
+}
+
+impl Deref for Row<'_> {
+    type Target = Change;
+
+    fn deref(&self) -> &Change {
+        self.change
+    }
+}
+
+/// How to get a column's value from a change, and how to put it back.
+pub enum Field {
+    Number(fn(&Row) -> i64, fn(&mut Change, i64)),
+    /// It is null where it is zero.
+    Rare(fn(&Row) -> u64, fn(&mut Change, u64)),
+    /// A small number that a request need not have.
+    Code(fn(&Row) -> Option<u16>, fn(&mut Change, u16)),
+    /// One of a few words.
+    Name(fn(&Row) -> &'static str, fn(&mut Change, &str) -> Option<()>),
+    /// It is null where it is empty.
+    Text(for<'a> fn(&'a Row) -> &'a str, fn(&mut Change, &str)),
+    /// Plain bytes, since Spark refuses a file with a column of Parquet's type for UUIDs.
+    Id(fn(&Row) -> Option<RequestId>, fn(&mut Change, RequestId)),
+    /// Up to 255 bytes, which are appended to a buffer. It is null where there are none.
+    Bytes(fn(&Row, &mut Vec<u8>), fn(&mut Change, &[u8]) -> Option<()>),
+}
+
+const fn number(name: &'static str, get: fn(&Row) -> i64, set: fn(&mut Change, i64)) -> Column {
     Column { name, declaration: "required int64 _", field: Field::Number(get, set) }
 }
 
@@ -50,7 +71,7 @@ macro_rules! text {
             name: stringify!($name),
             declaration: "optional binary _ (STRING)",
             field: Field::Text(
-                |it| it.annotations().$name,
+                |it| it.annotations.$name,
                 |it, $name| {
                     it.annotations = EncodedAnnotations::new(&Annotations { $name, ..it.annotations() })
                 },
@@ -104,12 +125,12 @@ pub const COLUMNS: &[Column] = &[
     Column {
         name: "kind",
         declaration: "required binary _ (STRING)",
-        field: Field::Name(Change::kind_name, set_kind),
+        field: Field::Name(|it| it.kind_name(), set_kind),
     },
     Column {
         name: "outcome",
         declaration: "required binary _ (STRING)",
-        field: Field::Name(Change::outcome_name, set_outcome),
+        field: Field::Name(|it| it.outcome_name(), set_outcome),
     },
     number("amount", |it| it.amount, |it, n| it.amount = n),
     number("available_change", |it| it.available_change, |it, n| it.available_change = n),
@@ -119,17 +140,17 @@ pub const COLUMNS: &[Column] = &[
     Column {
         name: "hold",
         declaration: "optional fixed_len_byte_array(16) _",
-        field: Field::Id(Change::named_hold, |it, id| it.hold = Some(id)),
+        field: Field::Id(|it| it.named_hold(), |it, id| it.hold = Some(id)),
     },
     Column {
         name: "currency",
         declaration: "optional int32 _",
-        field: Field::Code(|it| it.annotations().currency.map(Currency::code), set_currency),
+        field: Field::Code(|it| it.annotations.currency.map(Currency::code), set_currency),
     },
     Column {
         name: "category",
         declaration: "optional int32 _",
-        field: Field::Code(|it| it.annotations().category, set_category),
+        field: Field::Code(|it| it.annotations.category, set_category),
     },
     text!(retrieval_number),
     text!(merchant),
@@ -148,7 +169,7 @@ pub const COLUMNS: &[Column] = &[
     Column {
         name: "repeat",
         declaration: "optional int64 _",
-        field: Field::Rare(|it| it.annotations().is_repeat.into(), set_repeat),
+        field: Field::Rare(|it| it.annotations.is_repeat.into(), set_repeat),
     },
     // These three are for queries, and say nothing that `detail` does not.
     Column {

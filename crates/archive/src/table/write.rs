@@ -7,18 +7,21 @@ use std::thread::available_parallelism;
 use bytes::Bytes;
 use client::feed::Change;
 use parquet::basic::{Compression, Encoding};
-use parquet::column::writer::{ColumnCloseResult, ColumnWriterImpl};
+use parquet::column::writer::{
+    ColumnCloseResult, ColumnWriter, get_column_writer, get_typed_column_writer_mut,
+};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, FixedLenByteArrayType, Int32Type, Int64Type};
 use parquet::errors::Result;
 use parquet::file::metadata::SortingColumn;
 use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPropertiesPtr};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
-use parquet::schema::types::{ColumnDescPtr, SchemaDescriptor};
+use parquet::schema::types::SchemaDescriptor;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
+use types::cache::{Address, prefetch};
 
-use super::columns::{ACCOUNT, COLUMNS, Column, Field, PLACE, SLOT, TIME, WALL};
+use super::columns::{ACCOUNT, COLUMNS, Column, Field, PLACE, Row, SLOT, TIME, WALL};
 use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 
 /// A busy feed needs about three cores. With a few more, a full file takes less time than the next needs to fill.
@@ -51,10 +54,8 @@ fn write_file(changes: &[&Change], columns: &[Column]) -> Result<Vec<u8>> {
     let schema = Arc::new(parse_message_type(&format!("message change {{ {declarations} }}"))?);
     let (descriptor, properties) = (SchemaDescriptor::new(schema.clone()), Arc::new(properties()));
     let encode_group = |keys: &[u128]| {
-        // The copies lie side by side, so that the columns are not each gathered from all over memory.
-        let rows: Vec<Change> = keys.iter().map(|&key| changes[key as u64 as usize].clone()).collect();
-        let target = |column| Target { column: descriptor.column(column), properties: properties.clone() };
-        columns.iter().enumerate().map(|(index, it)| encode_field(target(index), &it.field, &rows)).collect()
+        let rows = Vec::from_iter(keys.iter().map(|&key| changes[key as u64 as usize]));
+        encode_group(&rows, columns, &descriptor, &properties)
     };
     let groups: Vec<Vec<Chunk>> = order.par_chunks(GROUP_ROWS).map(encode_group).collect::<Result<_>>()?;
 
@@ -96,72 +97,82 @@ fn properties() -> WriterProperties {
     builder.build()
 }
 
-/// Which column a chunk is for, and how that is encoded.
-struct Target {
-    column: ColumnDescPtr,
-    properties: WriterPropertiesPtr,
+/// The `changes` lie all over memory. So it fetches a page of them at a time, and encodes all its columns while that is in the cache.
+fn encode_group(
+    changes: &[&Change],
+    columns: &[Column],
+    descriptor: &SchemaDescriptor,
+    properties: &WriterPropertiesPtr,
+) -> Result<Vec<Chunk>> {
+    let mut sinks = Vec::from_iter(columns.iter().map(|_| TrackedWrite::new(Vec::new())));
+    let mut writers = Vec::from_iter(sinks.iter_mut().enumerate().map(|(index, sink)| {
+        let pages = Box::new(SerializedPageWriter::new(sink));
+        get_column_writer(descriptor.column(index), properties.clone(), pages)
+    }));
+    for page in changes.chunks(PAGE_ROWS) {
+        page.iter().for_each(|&change| prefetch(change));
+        page.iter().for_each(|change| Address::of(change.annotations.as_bytes()).prefetch());
+        let rows = Vec::from_iter(page.iter().map(|change| Row::new(change)));
+        for (writer, column) in writers.iter_mut().zip(columns) {
+            encode_field(writer, &column.field, &rows)?;
+        }
+    }
+    let closed: Vec<_> = writers.into_iter().map(ColumnWriter::close).collect::<Result<_>>()?;
+    sinks.into_iter().zip(closed).map(|(sink, closed)| Ok((sink.into_inner()?.into(), closed))).collect()
 }
 
-fn encode_field(target: Target, field: &Field, changes: &[Change]) -> Result<Chunk> {
-    let changes = changes.iter();
+fn encode_field(writer: &mut ColumnWriter, field: &Field, rows: &[Row]) -> Result<()> {
+    let rows = rows.iter();
     match *field {
-        Field::Number(get, _) => encode_column::<Int64Type>(target, changes.map(|change| Some(get(change)))),
-        Field::Rare(get, _) => encode_column::<Int64Type>(
-            target,
-            changes.map(|change| Some(get(change).cast_signed()).filter(|&it| it != 0)),
+        Field::Number(get, _) => encode_page::<Int64Type>(writer, rows.map(|row| Some(get(row)))),
+        Field::Rare(get, _) => encode_page::<Int64Type>(
+            writer,
+            rows.map(|row| Some(get(row).cast_signed()).filter(|&it| it != 0)),
         ),
         Field::Name(get, _) => {
-            let name = |change| Some(Bytes::from_static(get(change).as_bytes()).into());
-            encode_column::<ByteArrayType>(target, changes.map(name))
+            let name = |row| Some(Bytes::from_static(get(row).as_bytes()).into());
+            encode_page::<ByteArrayType>(writer, rows.map(name))
         }
-        Field::Code(get, _) => {
-            encode_column::<Int32Type>(target, changes.map(|change| get(change).map(i32::from)))
-        }
-        Field::Text(get, _) => encode_column::<ByteArrayType>(
-            target,
-            in_one_buffer(changes, |it, out| out.extend(get(it).as_bytes())),
+        Field::Code(get, _) => encode_page::<Int32Type>(writer, rows.map(|row| get(row).map(i32::from))),
+        Field::Text(get, _) => encode_page::<ByteArrayType>(
+            writer,
+            in_one_buffer(rows, |it, out| out.extend(get(it).as_bytes())),
         ),
-        Field::Bytes(append, _) => encode_column::<ByteArrayType>(target, in_one_buffer(changes, append)),
+        Field::Bytes(append, _) => encode_page::<ByteArrayType>(writer, in_one_buffer(rows, append)),
         Field::Id(get, _) => {
-            let ids = in_one_buffer(changes, |it, out| _ = get(it).map(|id| out.extend(id.0.to_be_bytes())));
-            encode_column::<FixedLenByteArrayType>(target, ids.map(|id| id.map(Into::into)))
+            let ids = in_one_buffer(rows, |it, out| _ = get(it).map(|id| out.extend(id.0.to_be_bytes())));
+            encode_page::<FixedLenByteArrayType>(writer, ids.map(|id| id.map(Into::into)))
         }
     }
 }
 
 /// Slices of one buffer spare each value an allocation. An empty value becomes a null.
 fn in_one_buffer<'a>(
-    changes: impl Iterator<Item = &'a Change>,
-    append: impl Fn(&Change, &mut Vec<u8>),
+    rows: impl ExactSizeIterator<Item = &'a Row<'a>>,
+    append: impl Fn(&Row, &mut Vec<u8>),
 ) -> impl ExactSizeIterator<Item = Option<ByteArray>> {
-    let (mut buffer, mut lengths) = (Vec::new(), Vec::new());
-    for change in changes {
+    let (mut buffer, mut lengths) = (Vec::new(), Vec::with_capacity(rows.len()));
+    for row in rows {
         let start = buffer.len();
-        append(change, &mut buffer);
+        append(row, &mut buffer);
         lengths.push(buffer.len() - start);
     }
     let mut buffer = Bytes::from(buffer);
     lengths.into_iter().map(move |length| (length > 0).then(|| buffer.split_to(length).into()))
 }
 
-/// It goes a page at a time, so that the values stay in the cache.
-fn encode_column<T: DataType>(
-    Target { column, properties }: Target,
-    mut rows: impl ExactSizeIterator<Item = Option<T::T>>,
-) -> Result<Chunk> {
-    let (is_optional, mut bytes) = (column.max_def_level() > 0, TrackedWrite::new(Vec::new()));
-    let mut writer =
-        ColumnWriterImpl::<T>::new(column, properties, Box::new(SerializedPageWriter::new(&mut bytes)));
-    let (mut values, mut is_present) = (Vec::with_capacity(PAGE_ROWS), Vec::with_capacity(PAGE_ROWS));
-    while rows.len() > 0 {
-        values.clear();
-        is_present.clear();
-        for value in rows.by_ref().take(PAGE_ROWS) {
-            is_present.push(value.is_some().into());
-            values.extend(value);
+fn encode_page<T: DataType>(
+    writer: &mut ColumnWriter,
+    page: impl ExactSizeIterator<Item = Option<T::T>>,
+) -> Result<()> {
+    let writer = get_typed_column_writer_mut::<T>(writer);
+    let (mut values, mut is_present) = (Vec::with_capacity(page.len()), vec![0; page.len()]);
+    for (value, level) in page.zip(&mut is_present) {
+        if let Some(value) = value {
+            values.push(value);
+            *level = 1;
         }
-        writer.write_batch(&values, is_optional.then_some(&is_present[..]), None)?;
     }
-    let closed = writer.close()?;
-    Ok((bytes.into_inner()?.into(), closed))
+    let is_optional = writer.get_descriptor().max_def_level() > 0;
+    writer.write_batch(&values, is_optional.then_some(&is_present[..]), None).map(drop)
 }
