@@ -94,15 +94,13 @@ struct Overview<'a> {
 impl<'a> Overview<'a> {
     fn gather(cluster: &'a Cluster, operator: Credentials) -> Self {
         thread::scope(|scope| {
-            let known =
-                scope.spawn(|| Shards::learn_from(cluster, &mut arbiter::connect(cluster, operator.clone())));
-            let voters = scope.spawn(|| arbiter::connect(cluster, operator.clone()).survey());
+            let arbiter = scope.spawn(|| voters::ask(cluster, &operator));
             let edges: Vec<_> = cluster.edges.iter().map(|edge| scope.spawn(|| Edge::ask(edge))).collect();
             let archiving = scope.spawn(|| Archiving::look(cluster));
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
-            let known = known.join().expect("asking the arbiter does not panic");
+            let (known, voters) = arbiter.join().expect("asking the arbiter does not panic");
             let (ids, lineups) = (known.ids(), newest_lineups(&known, &found));
             let shards = shards_of_replicas(cluster, ids, &lineups, &found);
             let (nodes, others): (Vec<_>, Vec<_>) =
@@ -110,7 +108,6 @@ impl<'a> Overview<'a> {
             let (routers, spares) = others.into_iter().partition(|(process, _)| process.is_router());
             let edges =
                 edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
-            let voters = voters.join().expect("asking the voters does not panic");
             let archiving = archiving.join().expect("reading the archive does not panic");
             Self { cluster, known, ids, voters, archiving, edges, nodes, routers, spares, lineups, shards }
         })

@@ -1,11 +1,29 @@
 //! What `status` says of the voters, and of the arbiter that they make together.
 
+use std::thread;
+
 use arbiter::{VoterState, VoterStatus};
-use config::VoterConfig;
+use config::{Cluster, VoterConfig};
 use serde_json::{Value, json};
-use server::admin;
+use server::admin::{self, Shards};
+use tls::Credentials;
 
 use super::Overview;
+
+/// What the voters have recorded, and what each says of itself.
+///
+/// On a busy machine, dialling them can use up the time of the first read. So if that fails although most voters serve, it is
+/// made again. Voters that are down cost no more time.
+pub(super) fn ask(cluster: &Cluster, operator: &Credentials) -> (Shards, Vec<VoterStatus>) {
+    let mut arbiter = arbiter::connect(cluster, operator.clone());
+    let (known, voters) = thread::scope(|scope| {
+        let voters = scope.spawn(|| arbiter::connect(cluster, operator.clone()).survey());
+        (Shards::learn_from(cluster, &mut arbiter), voters.join().expect("asking the voters does not panic"))
+    });
+    let serving = voters.iter().filter(|it| it.state == VoterState::Serving).count();
+    let is_doubted = known.recorded.is_err() && 2 * serving > voters.len();
+    (if is_doubted { Shards::learn_from(cluster, &mut arbiter) } else { known }, voters)
+}
 
 impl Overview<'_> {
     /// Whether a quorum has shown every shard's configuration, so that any shard could fail over.
