@@ -26,6 +26,22 @@ fn a_wiped_replica_is_measured_on_its_way_back_and_then_knows_everything_alone()
 }
 
 #[test]
+fn an_archiver_is_measured_beside_the_cluster() {
+    let folder = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
+        .args("bench --archiver --json --shards 1 --accounts 1k --gateways 4 --rate 1k".split(' '))
+        .args("--seconds 5 --warm-seconds 0 --set log_bytes=32MiB --dir".split(' '))
+        .arg(folder.path())
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+
+    let report: Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert!(report["steps"][0]["archiver"]["most_memory_bytes"].as_u64() > Some(0), "{report}");
+    assert_eq!(folder.path().read_dir().unwrap().count(), 0, "it leaves no archive behind");
+}
+
+#[test]
 fn both_listeners_of_an_edge_are_measured_and_their_answers_checked() {
     for listener in ["http", "iso8583"] {
         let output = Command::new(env!("CARGO_BIN_EXE_clockwork"))
