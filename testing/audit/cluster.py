@@ -85,7 +85,7 @@ class Cluster:
         await until(f"{name} says '{text}'", is_there)
 
     async def create(self, settings):
-        self.launch("dev", f"dev --dir {self.folder} --no-archive --set card_key= {as_options({'spares': 0, **settings})}")
+        self.launch("dev", f"dev --dir {self.folder} --process-per-node --no-archive --set card_key= {as_options({'spares': 0, **settings})}")
         await self.wait_for_log("dev", "Every node is serving")
         self.read_file()
         status = await self.status()

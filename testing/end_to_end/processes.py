@@ -34,7 +34,7 @@ class Cluster(Launcher):
         super().__init__(BINARY, folder)
         self.folder = folder
         sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB"
-        options = f"--spares {spares} --no-archive --set card_key= {options}"
+        options = f"--spares {spares} --process-per-node --no-archive --set card_key= {options}"
         self.dev = self.start(f"dev --dir . --crash-after {crash_after} --set hung_after=30000 {sizes} {options}")
 
     def __enter__(self):

@@ -1,8 +1,9 @@
 //! Which processes fail together, as the protocol is told it, and where each keeps the folders of its members.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
-use types::{Digest, Grid, MemberId, NodeId, Place, ShardId};
+use types::{Digest, Grid, MemberId, NodeId, NodeSet, Place, ShardId};
 
 use crate::{Cluster, VoterConfig};
 
@@ -43,6 +44,42 @@ impl Cluster {
             host: number(host) as u32,
             zone: number(&config.zone) as u16,
         }
+    }
+
+    /// The same for one of the `nodes` of a process. Even on loopback, these fail together.
+    pub fn place_among(&self, nodes: NodeSet, node: NodeId) -> Place {
+        Place { machine: self.place_of(nodes.iter().next().unwrap_or(node)).machine, ..self.place_of(node) }
+    }
+
+    /// Whether two nodes can run in one process. Of one replica set they are of different shards, and on one machine the protocol
+    /// makes neither a witness or a recruit beside the other.
+    pub fn may_be_neighbours(&self, first: NodeId, second: NodeId) -> bool {
+        let home = |node: NodeId| {
+            let config = self.node(node);
+            let host = (!config.frames.is_loopback()).then(|| config.frames.host());
+            node.is_node()
+                .then(|| (self.grid.replica_of(node), config.machine.as_deref().or(host), &config.zone))
+        };
+        first == second || home(first).is_some_and(|it| Some(it) == home(second))
+    }
+
+    /// All nodes, by the process that they share unless the operator wants one for each: those of a replica set on one host.
+    pub fn neighbourhoods(&self) -> Vec<NodeSet> {
+        let mut by_host = BTreeMap::<_, Vec<NodeSet>>::new();
+        for node in self.grid.nodes().iter() {
+            let processes =
+                by_host.entry((self.grid.replica_of(node), self.node(node).frames.host())).or_default();
+            let fits = |nodes: &&mut NodeSet| {
+                nodes.len() < Grid::MAX_NEIGHBOURS && nodes.iter().all(|it| self.may_be_neighbours(it, node))
+            };
+            match processes.iter_mut().find(fits) {
+                Some(nodes) => *nodes = nodes.with(node),
+                None => processes.push(NodeSet::only(node)),
+            }
+        }
+        let mut all: Vec<_> = by_host.into_values().flatten().collect();
+        all.sort_by_key(|nodes| nodes.iter().next());
+        all
     }
 
     /// The machine of `voter`, as [`Place`] numbers them. A clock counts once for each machine (Rule 5).

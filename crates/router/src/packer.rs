@@ -23,6 +23,8 @@ pub const MAX_CONNECTIONS_PER_THREAD: usize = (1 << 14) - 1;
 /// A ticket is `I/O thread | key of the manifest | index in the parcel`.
 const INDEX_BITS: u32 = 16;
 const KEY_BITS: u32 = 32;
+/// The bits above these name the router, while a parcel is with a core.
+pub(crate) const TICKET_BITS: u32 = MAX_IO_THREADS.ilog2() + KEY_BITS + INDEX_BITS;
 /// A parcel is sent once it costs this much.
 pub const FULL_COST: usize = 512;
 /// Or this part of the in-flight limit. Other threads do not see a parcel before that, and so may pass the limit by as much.

@@ -16,7 +16,7 @@ use types::{
 pub use self::input::Input;
 pub use self::iteration::Driver;
 use crate::members::{Aftermath, Members};
-use crate::{Controller, Forwarder, ForwarderConfig, Parcel, Verdict};
+use crate::{Controller, Forwarder, ForwarderConfig, Neighbours, Parcel, Verdict};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
 ///
@@ -25,6 +25,7 @@ pub struct Process {
     forwarder: Forwarder,
     /// A router on its own has none.
     members: Option<Members>,
+    neighbours: Neighbours,
     config: ForwarderConfig,
     /// When it was asked to leave.
     draining_since: Option<Moment>,
@@ -41,7 +42,20 @@ impl Process {
     /// A router with no disk.
     pub fn router(config: ForwarderConfig, now: Now) -> Self {
         let forwarder = Forwarder::new(config.clone(), now);
-        Self { forwarder, members: None, config, draining_since: None, has_drained: false }
+        Self {
+            forwarder,
+            members: None,
+            neighbours: Neighbours::none(),
+            config,
+            draining_since: None,
+            has_drained: false,
+        }
+    }
+
+    /// The same node, in a process that runs others too.
+    #[must_use]
+    pub fn among(self, neighbours: Neighbours) -> Self {
+        Self { neighbours, ..self }
     }
 
     /// Its replica, if it has one just now.
@@ -190,9 +204,23 @@ impl Process {
     ///
     /// `now` must have been read after the last request was handed over (Rule 14). For `has_time`, see [`Node::advance`].
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
+        if self.draining_since.is_none() && self.neighbours.are_draining() {
+            self.drain(now);
+        }
         // A witness's work is short, and another shard's requests wait for it.
         let witnesses = self.members.as_mut().map(|members| members.advance_witnesses(now, &mut has_time));
-        self.advance_router_and_replica(now, has_time).min(witnesses.unwrap_or(Moment(u64::MAX)))
+        let deadline = self.advance_router_and_replica(now, has_time);
+        self.tell_neighbours(now);
+        deadline.min(witnesses.unwrap_or(Moment(u64::MAX)))
+    }
+
+    fn tell_neighbours(&mut self, now: Now) {
+        let serves = self.replica().filter(|replica| replica.is_serving()).map(Node::shard);
+        let timing = || protocol::Timing::new(&self.config.settings, &self.config.tuning);
+        self.neighbours.exchange_notices(now.monotonic, serves, timing);
+        if (self.has_drained || self.replica().is_some()) && self.members().all(Node::has_drained) {
+            self.neighbours.note_drained();
+        }
     }
 
     fn advance_router_and_replica(&mut self, now: Now, has_time: impl FnMut() -> bool) -> Moment {
@@ -218,9 +246,10 @@ impl Process {
         if is_all_local || is_unused { replicas_deadline } else { replicas_deadline.min(forwarders_deadline) }
     }
 
-    /// The replica here, if it serves the only shard, and so takes every request.
+    /// The replica here, if it serves the only shard that no neighbour takes, and so gets every request of this node's.
     fn sole_replica(&self) -> Option<&Node> {
-        self.replica().filter(|replica| self.forwarder.has_one_shard() && replica.is_serving())
+        let is_last = self.forwarder.known_shards() == self.neighbours.taken_shards() + 1;
+        self.replica().filter(|replica| is_last && replica.is_serving())
     }
 
     /// A request that is handed over after this moment waits for one more slot.
@@ -276,6 +305,7 @@ impl Process {
     pub fn drain(&mut self, now: Now) {
         self.draining_since.get_or_insert(now.monotonic);
         self.members.iter_mut().for_each(Members::drain);
+        self.neighbours.begin_drain();
     }
 
     /// Whether this is a router on its own that has been asked to leave. A node's status says so for itself.
@@ -291,6 +321,6 @@ impl Process {
 
     /// Whether the process may end.
     pub fn has_drained(&self) -> bool {
-        (self.has_drained || self.replica().is_some()) && self.members().all(Node::has_drained)
+        self.neighbours.have_drained()
     }
 }

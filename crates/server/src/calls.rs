@@ -149,12 +149,12 @@ impl IdleLinks {
 
 pub(crate) fn start_arbiter_caller(
     cluster: &Cluster,
-    me: NodeId,
+    mut gate: Gate,
     requests: Receiver<(Life, ArbiterRequest)>,
     credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let (mut arbiter, mut gate) = (arbiter::connect(cluster, credentials), Gate::new(cluster, me));
+    let mut arbiter = arbiter::connect(cluster, credentials);
     threads::spawn("arbiter-call", Priority::Urgent, move || {
         // This may wait for a silent voter, and the connections' threads take this one's priority.
         if let Err(error) = arbiter.keep_warm() {

@@ -18,7 +18,7 @@ use types::{
     Answer, ArbiterReply, Grid, MemberId, Moment, NodeId, NodeSet, Outcome, RequestId, ShardId, Ticket,
 };
 
-use crate::admin::{AfterDrain, ProcessReport, Timings};
+use crate::admin::{ProcessReport, Timings};
 use crate::clock::Clock;
 use crate::datagrams::Datagrams;
 use crate::feed::Barriers;
@@ -73,13 +73,16 @@ pub(crate) struct Driver {
     /// The clocks at which this iteration took its last input.
     now: Now,
     next_look_at_disks: Moment,
-    afterward: AfterDrain,
+    me: NodeId,
+    /// The nodes of the process that it has been told to keep away after the drain.
+    staying_away: NodeSet,
     timings: Timings,
     stopwatch: Stopwatch,
 }
 
 impl Driver {
     pub(crate) fn new(
+        me: NodeId,
         start: impl FnOnce(Now) -> Process,
         slot: Duration,
         fault_seed: u64,
@@ -100,7 +103,8 @@ impl Driver {
             failed_calls: Vec::new(),
             now,
             next_look_at_disks: Moment(0),
-            afterward: AfterDrain::Exit,
+            me,
+            staying_away: NodeSet::EMPTY,
             timings: Timings::default(),
             stopwatch: Stopwatch::default(),
         }
@@ -120,7 +124,7 @@ impl Driver {
         self.faults.clock.monotonic_jump_millis = 0;
     }
 
-    /// Runs until the node has drained, or must stop.
+    /// Runs until every node of the process has drained, or this one must stop. Returns those that are not to start again.
     ///
     /// The `routers` may still have the keys of its former self. It calls them, so that they need not wait for a silence to
     /// find that out. The first iteration comes before, as the keys that it asks for are more urgent.
@@ -128,20 +132,20 @@ impl Driver {
         mut self,
         routers: NodeSet,
         is_terminated: impl Fn() -> bool,
-    ) -> Result<AfterDrain, NodeError> {
+    ) -> Result<NodeSet, NodeError> {
         let mut datagram = Vec::new();
         self.iteration(&mut datagram)?;
         routers.iter().for_each(|router| self.outside.keys.request(router, Need::Restart));
         while !self.process.has_drained() {
             if is_terminated() {
-                self.afterward = AfterDrain::Exit;
+                self.staying_away = self.staying_away.with(self.me);
                 self.process.drain(self.clock.now());
             }
             let started = self.clock.monotonic();
             let deadline = self.iteration(&mut datagram)?;
             self.sleep(started, deadline);
         }
-        Ok(self.afterward)
+        Ok(self.staying_away)
     }
 
     /// Returns when the next iteration is due.
@@ -311,8 +315,9 @@ impl Driver {
                 self.set_faults(*faults);
                 responder.respond(());
             }
-            Order::Drain(afterward, responder) => {
-                let outcome = self.process.ask_to_drain(now).map(|()| self.afterward = afterward);
+            Order::NeedToStay(responder) => responder.respond(self.process.need_to_stay()),
+            Order::Drain(nodes, responder) => {
+                let outcome = self.process.ask_to_drain(now).map(|()| self.staying_away = *nodes);
                 responder.respond(outcome.err());
             }
             Order::FindSuccessor(responder) => {
@@ -342,8 +347,8 @@ impl Driver {
     fn set_grid(&mut self, now: Now, grid: Grid) {
         let was_draining = self.process.members().any(Node::is_draining);
         self.process.handle(now, router::Input::Grid(grid));
-        if !was_draining && self.process.members().any(Node::is_draining) && self.process.is_in_grid() {
-            self.afterward = AfterDrain::Restart;
+        if !was_draining && self.process.members().any(Node::is_draining) && !self.process.is_in_grid() {
+            self.staying_away = self.staying_away.with(self.me);
         }
     }
 
@@ -417,6 +422,7 @@ impl Driver {
             },
             faults: self.faults.clone(),
             lacks_revocation_list: false,
+            neighbours: NodeSet::EMPTY,
             earlier_corruption: self.process.earlier_corruption(),
             backup: crate::backups::latest(),
         }

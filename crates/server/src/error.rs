@@ -62,6 +62,27 @@ pub enum NodeError {
         /// What went wrong.
         cause: io::Error,
     },
+    /// The process may open too few files for all its nodes.
+    #[error(
+        "these nodes need {needed} open files together; raise that limit, or start a process for each node"
+    )]
+    TooFewDescriptors {
+        /// For all of them.
+        needed: usize,
+    },
+    /// The previous release could not take these nodes back.
+    #[error(
+        "nodes can share a process only after the upgrade; start one for each node, and run `clockwork upgrade --finalize` first"
+    )]
+    NeighboursTooEarly,
+    /// One of the nodes that share the process has failed.
+    #[error("{name}: {cause}")]
+    OfNode {
+        /// The node.
+        name: String,
+        /// Its failure.
+        cause: Box<Self>,
+    },
     /// The protocol will not go on.
     #[error(transparent)]
     Protocol(#[from] Fatal),

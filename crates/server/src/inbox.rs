@@ -16,7 +16,7 @@ use types::{ArbiterReply, Budgets, Configuration, Epoch, Grid, MemberId, NodeId,
 
 use crate::NodeError;
 use crate::addresses::Route;
-use crate::admin::{AfterDrain, ProcessReport};
+use crate::admin::ProcessReport;
 use crate::disk::SharedStore;
 use crate::members::Life;
 
@@ -74,8 +74,10 @@ pub(crate) enum Order {
     RaiseBudgets(Budgets, Responder<Option<Slot>>),
     Testify(ShardId, Responder<Testimonies>),
     SetFaults(Box<Faults>, Responder<()>),
-    /// It is answered with the reason, if the node refuses.
-    Drain(AfterDrain, Responder<Option<DrainBlocker>>),
+    /// Why it would refuse to drain, if it would.
+    NeedToStay(Responder<Option<DrainBlocker>>),
+    /// These nodes of the process then stay away, and the others start again. It is answered with the reason, if the node refuses.
+    Drain(Box<types::NodeSet>, Responder<Option<DrainBlocker>>),
     AcceptLoss(Consent, Responder<()>),
     AcceptTime(Responder<()>),
     FindSuccessor(Responder<()>),

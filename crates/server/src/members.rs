@@ -19,6 +19,7 @@ use crate::directory::Directory;
 use crate::disk::{DiskQueues, Folders, SharedStore, UnopenedDisk};
 use crate::inbox::{Inbox, Input};
 use crate::pool::{Pool, WorkQueue};
+use crate::versions::Gate;
 
 /// A replica and a witness of every shard, and as many former lives whose work is still queued.
 const MOST_LIVES: usize = 4 * Grid::MAX_SHARDS;
@@ -158,9 +159,10 @@ impl Means {
     }
 
     fn start_arbiter_caller(&self, requests: Receiver<(Life, ArbiterRequest)>) {
-        let Self { folders: Folders { cluster, me, .. }, credentials, inbox, .. } = self;
+        let Self { folders: Folders { cluster, me, has_neighbours, .. }, credentials, inbox, .. } = self;
+        let gate = Gate::new(cluster, *me, *has_neighbours);
         if let Err(error) =
-            calls::start_arbiter_caller(cluster, *me, requests, credentials.clone(), inbox.clone())
+            calls::start_arbiter_caller(cluster, gate, requests, credentials.clone(), inbox.clone())
         {
             inbox.post(Input::Failed(error));
         }

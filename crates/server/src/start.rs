@@ -1,28 +1,31 @@
-//! Putting a node, a spare or a router together.
+//! Putting a process together: a spare, a router, or one or more nodes.
 
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
+use std::{panic, thread};
 
 use config::{Cluster, Size};
+use crossbeam_channel::Receiver;
 use ledger::Memory;
 use net::host::Priority;
-use router::{Process, RouterConfig, SendWindows};
+use router::{Neighbours, Process, RouterConfig, SendWindows};
 use storage::{Device, FileDisk};
 use tls::Credentials;
 use types::{Budgets, MemberId, NodeId, NodeSet};
 
-use crate::admin::AfterDrain;
+use crate::admin::service::Resident;
 use crate::calls;
 use crate::datagrams::Datagrams;
 use crate::directory::{self, Directory};
 use crate::disk::Folders;
 use crate::driver::{Driver, DriverIo};
-use crate::gateways::{self, RouterHandle};
-use crate::inbox::Inbox;
+use crate::gateways::{self, Limits, Opening, RouterHandle};
+use crate::inbox::{Inbox, Input};
 use crate::keys::Keys;
 use crate::machine::Machine;
 use crate::members::Members;
+use crate::monitor::ReportPublisher;
 use crate::pool::Pool;
 use crate::ports::Ports;
 use crate::{NodeError, admin, monitor, threads, versions};
@@ -31,84 +34,237 @@ use crate::{NodeError, admin, monitor, threads, versions};
 const BACKLOG_MEBIBYTES: usize = 128;
 /// A node with this much memory for IDs is meant for a rate that leaves such a backlog.
 const BUSY_ID_MEMORY: u64 = 1 << 30;
+/// Nodes that share a process share its limit on open files. With fewer than this one could soon not open its own.
+const DESCRIPTORS_FOR_A_NEIGHBOUR: usize = 512;
+/// What Linux gives a process's first thread, which is the first node's core.
+const CORE_STACK_BYTES: usize = 8 << 20;
 
-/// Runs the node, spare or router `me` of the cluster, with the calling thread as its core thread, until it has drained. It begins to
-/// drain when an operator's call or `is_terminated` says so.
+/// Runs a spare, a router, or `nodes` that [may be neighbours](Cluster::may_be_neighbours), until all have drained. They begin to drain
+/// when an operator's call or `is_terminated` says so. Returns those that are to start again.
 ///
-/// The node takes over the process: it changes the allocator, the limits and what a panic does, and leaves
-/// threads behind. When this returns, the process must end. The core thread logs through `tracing`, so
+/// The calling thread becomes the first one's core thread. They take over the process: they change the allocator, the limits and what a
+/// panic does, and leave threads behind. When this returns, the process must end. A core thread logs through `tracing`, so
 /// the subscriber must never block.
-pub fn run(cluster: &Cluster, me: NodeId, is_terminated: impl Fn() -> bool) -> Result<AfterDrain, NodeError> {
+pub fn run(
+    cluster: &Cluster,
+    nodes: NodeSet,
+    is_terminated: impl Fn() -> bool + Clone + Send + 'static,
+) -> Result<NodeSet, NodeError> {
     net::host::keep_freed_memory();
     threads::stop_process_on_panic();
     net::host::raise_descriptor_limit();
-    let machine = Machine::inspect();
-    if me.is_node() {
+    if nodes.len() > 1 && net::descriptor_limit() < nodes.len() * DESCRIPTORS_FOR_A_NEIGHBOUR {
+        return Err(NodeError::TooFewDescriptors { needed: nodes.len() * DESCRIPTORS_FOR_A_NEIGHBOUR });
+    }
+    let first = nodes.iter().next().expect("a process has something to run");
+    let cluster = cluster.seen_by_process_in(&cluster.node(first).zone);
+    let hosts = cluster.grid.processes().iter().map(|process| cluster.node(process).frames.host());
+    let machine =
+        Machine::inspect().shared_by(hosts.filter(|&host| host == cluster.node(first).frames.host()).count());
+    if first.is_node() {
         machine.check_memory(cluster.budgets)?;
     }
-    if cluster.settings.id_memory >= BUSY_ID_MEMORY {
-        net::host::touch_heap(BACKLOG_MEBIBYTES);
-    }
-    let node = cluster.node(me);
-    let hosts = cluster.grid.processes().iter().map(|process| cluster.node(process).frames.host());
-    let machine = machine.shared_by(hosts.filter(|&host| host == node.frames.host()).count());
     if machine.is_crowded() {
         Priority::give_up_urgency();
     }
-    let credentials = cluster.credentials_of(&cluster.identity_of(me))?;
-    versions::check_at_start(cluster, me, &credentials)?;
-    if me.is_router() {
-        credentials.keep_revocations_in(&cluster.state_folder_of(credentials.identity()))?;
-    } else {
-        // A second process on this folder should hear that, and not that its ports are taken.
-        drop(FileDisk::open(&node.data_dir)?);
-        credentials.keep_revocations_in(&node.data_dir)?;
-    }
-    let existing = existing_folders(cluster, me);
-    let has_room = me.is_node() || me.is_spare() && has_room(cluster, me, machine, &existing);
-    let ports = Ports::open(node)?;
-    let folders = (!me.is_router()).then(|| folders(cluster, me, machine, &existing)).transpose()?;
-    let disk_faults = folders.as_ref().map(|folders| folders.device.faults());
+    let setting = Setting { cluster: Arc::new(cluster), nodes, machine };
+    let (cores, openings): (Vec<_>, _) = setting.prepare_all()?.into_iter().unzip();
 
-    let (inbox, inputs) = Inbox::new().map_err(NodeError::Resources)?;
-    let datagrams = Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
-    let config = protocol_config(cluster, me, machine, has_room, &datagrams)?;
-    let directory = Directory::new(cluster);
-    let keys = Keys::start(me, machine, directory.clone(), credentials.clone(), inbox.clone())?;
-    calls::serve(ports.transfer, directory.clone(), me, credentials.clone(), keys.clone(), inbox.clone())?;
-    admin::service::serve(ports.admin, &directory, credentials.clone(), disk_faults.clone(), inbox.clone())?;
-    let report_reader =
-        monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
-    let start_members =
-        |folders| Members::start(folders, directory.clone(), credentials.clone(), inbox.clone());
-    let members = folders.map(start_members).transpose()?;
-    if me.is_router() {
-        versions::start_watch(cluster.clone(), credentials.clone(), inbox.clone())?;
-    }
-    directory::follow(cluster, directory, inbox.clone())?;
-    tracing::info!(
-        "{} of cluster {} is starting; gateways connect to {}",
-        node.name,
-        cluster.id,
-        node.gateways
-    );
-
-    // Threads inherit a priority and their cores, so the router's threads start after this and the others before.
+    // Threads inherit a priority and their cores, so the routers' threads and the cores start after this, and the others before.
     Priority::Urgent.adopt();
     net::host::avoid_disk_interrupts();
-    let router = open_router(ports.gateways, cluster, me, credentials, machine, &inbox)?;
-    let outside =
-        DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, keys, router, members, report_reader };
-    let mut driver = Driver::new(
-        |now| Process::new(config, &existing, now),
-        cluster.settings.slot(),
-        cluster.fault_seed.wrapping_add(me.0.into()),
-        outside,
-    );
-    driver.set_distances(cluster);
-    driver.set_faults(node.faults.clone());
-    let routers = if me.is_router() { NodeSet::EMPTY } else { cluster.grid.entry_points().without(me) };
-    driver.run(routers, is_terminated)
+    let mut cores = cores.into_iter().zip(gateways::open_together(openings).map_err(NodeError::Resources)?);
+    let (own, router) = cores.next().expect("a process has something to run");
+    let start = |(core, router): (Core, _)| {
+        let (setting, is_terminated, first) = (setting.clone(), is_terminated.clone(), own.inbox.clone());
+        thread::Builder::new().name("core".into()).stack_size(CORE_STACK_BYTES).spawn(move || {
+            let ending =
+                setting.as_node(core.config.me, || core.run(&setting.cluster, router, is_terminated));
+            // The first core ends the process.
+            ending.map_err(|error| first.post(Input::Failed(error))).unwrap_or_default()
+        })
+    };
+    let others = cores.map(start).collect::<Result<Vec<_>, _>>().map_err(NodeError::Resources)?;
+    let away = setting.as_node(first, || own.run(&setting.cluster, router, is_terminated.clone()))?;
+    let away = others.into_iter().fold(away, |away, core| away | joined(core.join()));
+    Ok(if is_terminated() { NodeSet::EMPTY } else { nodes - away })
+}
+
+fn joined<T>(ending: thread::Result<T>) -> T {
+    ending.unwrap_or_else(|panic| panic::resume_unwind(panic))
+}
+
+/// What all nodes of the process have in common.
+#[derive(Clone)]
+struct Setting {
+    cluster: Arc<Cluster>,
+    nodes: NodeSet,
+    machine: Machine,
+}
+
+impl Setting {
+    /// Does `work`, whose lines of the log and whose failure name the node if it has neighbours.
+    fn as_node<T>(&self, node: NodeId, work: impl FnOnce() -> Result<T, NodeError>) -> Result<T, NodeError> {
+        if self.nodes.len() == 1 {
+            return work();
+        }
+        let name = self.cluster.grid.name(node);
+        let span = tracing::error_span!("node", name = %name);
+        span.in_scope(work).map_err(|error| match error {
+            NodeError::OfNode { .. } => error,
+            cause => NodeError::OfNode { name, cause: cause.into() },
+        })
+    }
+
+    /// Each node may wait for a silent voter, so all are prepared at once.
+    fn prepare_all(&self) -> Result<Vec<(Core, Opening)>, NodeError> {
+        let (mut residents, mut inputs) = (Vec::new(), Vec::new());
+        for node in self.nodes.iter() {
+            let identity = self.cluster.identity_of(node);
+            let credentials = self.as_node(node, || Ok(self.cluster.credentials_of(&identity)?))?;
+            let (inbox, receiver) = Inbox::new().map_err(NodeError::Resources)?;
+            residents.push(Resident { node, credentials, inbox });
+            inputs.push(receiver);
+        }
+        let all = Arc::<[Resident]>::from(residents);
+        let each = all.iter().zip(inputs).zip(Neighbours::of(all.len()));
+        thread::scope(|scope| {
+            let begin = |((one, inputs), neighbours): ((&Resident, _), _)| {
+                let (one, all) = (one.clone(), Arc::clone(&all));
+                let work = move || self.as_node(one.node, || self.prepare(one, all, inputs, neighbours));
+                thread::Builder::new().spawn_scoped(scope, work).map_err(NodeError::Resources)
+            };
+            each.map(begin).collect::<Vec<_>>().into_iter().map(|work| joined(work?.join())).collect()
+        })
+    }
+
+    /// Starts all of a node's threads but its router's and its core.
+    fn prepare(
+        &self,
+        resident: Resident,
+        residents: Arc<[Resident]>,
+        inputs: Receiver<Input>,
+        neighbours: Neighbours,
+    ) -> Result<(Core, Opening), NodeError> {
+        let (cluster, machine) = (&*self.cluster, self.machine);
+        let Resident { node: me, credentials, inbox } = resident.clone();
+        let node = cluster.node(me);
+        versions::check_at_start(cluster, me, &credentials)?;
+        if me.is_router() {
+            credentials.keep_revocations_in(&cluster.state_folder_of(credentials.identity()))?;
+        } else {
+            // A second process on this folder should hear that, and not that its ports are taken.
+            drop(FileDisk::open(&node.data_dir)?);
+            credentials.keep_revocations_in(&node.data_dir)?;
+        }
+        let existing = existing_folders(cluster, me);
+        let has_room = me.is_node() || me.is_spare() && has_room(cluster, me, machine, &existing);
+        let ports = Ports::open(node)?;
+        let folders = (!me.is_router()).then(|| folders(self, me, &existing)).transpose()?;
+        let disk_faults = folders.as_ref().map(|folders| folders.device.faults());
+
+        let datagrams =
+            Datagrams::new(ports.frames, cluster.frame_key_bytes).map_err(NodeError::Resources)?;
+        let config = protocol_config(self, me, has_room, &datagrams)?;
+        let directory = Directory::new(cluster);
+        let keys = Keys::start(me, machine, directory.clone(), credentials.clone(), inbox.clone())?;
+        calls::serve(
+            ports.transfer,
+            directory.clone(),
+            me,
+            credentials.clone(),
+            keys.clone(),
+            inbox.clone(),
+        )?;
+        admin::service::serve(ports.admin, &directory, resident, residents, disk_faults.clone())?;
+        let report_reader =
+            monitor::serve(ports.metrics, cluster, directory.clone(), me, &credentials, disk_faults)?;
+        let start_members =
+            |folders| Members::start(folders, directory.clone(), credentials.clone(), inbox.clone());
+        let members = folders.map(start_members).transpose()?;
+        if me.is_router() {
+            versions::start_watch(cluster.clone(), credentials.clone(), inbox.clone())?;
+        }
+        directory::follow(cluster, directory, inbox.clone())?;
+        tracing::info!(
+            "{} of cluster {} is starting; gateways connect to {}",
+            node.name,
+            cluster.id,
+            node.gateways
+        );
+        let opening = self.opening(me, ports.gateways, credentials, &neighbours, &inbox);
+        Ok((
+            Core { config, existing, neighbours, inbox, inputs, datagrams, keys, members, report_reader },
+            opening,
+        ))
+    }
+
+    fn opening(
+        &self,
+        me: NodeId,
+        listener: TcpListener,
+        credentials: Credentials,
+        neighbours: &Neighbours,
+        inbox: &Inbox,
+    ) -> Opening {
+        let (cluster, wakeup) = (&self.cluster, inbox.wakeup());
+        let config = RouterConfig {
+            cluster: cluster.id,
+            grid: cluster.grid,
+            me,
+            threads: cluster.router_threads.unwrap_or(self.machine.router_threads(cluster.grid, me)),
+            in_flight_limit: protocol::admission_limit(&cluster.settings, &cluster.tuning),
+            send_windows: SendWindows {
+                budget_per_s: cluster.send_window_budget_per_s,
+                longest: Duration::from_micros(cluster.longest_send_window_micros),
+            },
+            slot: cluster.settings.slot(),
+            retry_window: Duration::from_millis(cluster.settings.retry_window_millis),
+        };
+        let (limits, takers) = (Limits::for_one_of(self.nodes.len()), neighbours.takers());
+        Opening { listener, config, credentials, limits, takers, wake: Arc::new(move || wakeup.ring()) }
+    }
+}
+
+/// What a node's core thread begins with, besides its router.
+struct Core {
+    config: protocol::Config,
+    existing: Vec<MemberId>,
+    neighbours: Neighbours,
+    inbox: Inbox,
+    inputs: Receiver<Input>,
+    datagrams: Datagrams,
+    keys: Keys,
+    members: Option<Members>,
+    report_reader: ReportPublisher,
+}
+
+impl Core {
+    /// As [`Driver::run`].
+    fn run(
+        self,
+        cluster: &Cluster,
+        router: RouterHandle,
+        is_terminated: impl Fn() -> bool,
+    ) -> Result<NodeSet, NodeError> {
+        let Self { config, existing, neighbours, inbox, inputs, datagrams, keys, members, report_reader } =
+            self;
+        let me = config.me;
+        if cluster.settings.id_memory >= BUSY_ID_MEMORY {
+            net::host::touch_heap(BACKLOG_MEBIBYTES);
+        }
+        let mut driver = Driver::new(
+            me,
+            |now| Process::new(config, &existing, now).among(neighbours),
+            cluster.settings.slot(),
+            cluster.fault_seed.wrapping_add(me.0.into()),
+            DriverIo { inputs, wakeup: inbox.wakeup(), datagrams, keys, router, members, report_reader },
+        );
+        driver.set_distances(cluster);
+        driver.set_faults(cluster.node(me).faults.clone());
+        let routers = if me.is_router() { NodeSet::EMPTY } else { cluster.grid.entry_points().without(me) };
+        driver.run(routers, is_terminated)
+    }
 }
 
 /// The members that this process has been before, and whose folders are still there.
@@ -171,9 +327,8 @@ fn may_disturb_others(me: NodeId, machine: Machine, existing: &[MemberId]) -> bo
 
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
 fn folders(
-    cluster: &Cluster,
+    &Setting { ref cluster, nodes, machine }: &Setting,
     me: NodeId,
-    machine: Machine,
     existing: &[MemberId],
 ) -> Result<Folders, NodeError> {
     let is_gentle = may_disturb_others(me, machine, existing);
@@ -185,11 +340,11 @@ fn folders(
         let warmer = warmer.clone();
         threads::spawn("warmer", Priority::Normal, move || warmer.run())?;
     }
-    let (cluster, bulk_threads) =
-        (Arc::new(cluster.clone()), Pool::start("disk-bulk", Priority::Background)?);
+    let bulk_threads = Pool::start("disk-bulk", Priority::Background)?;
     Ok(Folders {
-        cluster,
+        cluster: Arc::clone(cluster),
         me,
+        has_neighbours: nodes.len() > 1,
         device: Device::default(),
         memory,
         warmer,
@@ -199,9 +354,8 @@ fn folders(
 }
 
 fn protocol_config(
-    cluster: &Cluster,
+    &Setting { ref cluster, nodes, machine }: &Setting,
     me: NodeId,
-    machine: Machine,
     has_room: bool,
     datagrams: &Datagrams,
 ) -> Result<protocol::Config, NodeError> {
@@ -209,7 +363,7 @@ fn protocol_config(
         cluster: cluster.id,
         grid: cluster.grid,
         me,
-        place: cluster.place_of(me),
+        place: cluster.place_among(nodes, me),
         own_site: cluster.own_site.as_ref().map(|site| cluster.processes_in(site)).unwrap_or_default(),
         has_room,
         settings: cluster.settings,
@@ -218,32 +372,6 @@ fn protocol_config(
         least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
         seed: rand::random(),
     })
-}
-
-fn open_router(
-    listener: TcpListener,
-    cluster: &Cluster,
-    me: NodeId,
-    credentials: Credentials,
-    machine: Machine,
-    inbox: &Inbox,
-) -> Result<RouterHandle, NodeError> {
-    let config = RouterConfig {
-        cluster: cluster.id,
-        grid: cluster.grid,
-        me,
-        threads: cluster.router_threads.unwrap_or(machine.router_threads(cluster.grid, me)),
-        in_flight_limit: protocol::admission_limit(&cluster.settings, &cluster.tuning),
-        send_windows: SendWindows {
-            budget_per_s: cluster.send_window_budget_per_s,
-            longest: Duration::from_micros(cluster.longest_send_window_micros),
-        },
-        slot: cluster.settings.slot(),
-        retry_window: Duration::from_millis(cluster.settings.retry_window_millis),
-    };
-    let wakeup = inbox.wakeup();
-    gateways::open(listener, config, credentials, Arc::new(move || wakeup.ring()))
-        .map_err(NodeError::Resources)
 }
 
 #[cfg(test)]

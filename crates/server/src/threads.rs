@@ -6,15 +6,16 @@ use net::host::Priority;
 
 use crate::NodeError;
 
-/// Starts a thread that nobody joins. Linux shows the first 15 bytes of its name.
+/// Starts a thread that nobody joins. Linux shows the first 15 bytes of its name. Its lines of the log name the same node as the caller's.
 pub(crate) fn spawn(
     name: &str,
     priority: Priority,
     work: impl FnOnce() + Send + 'static,
 ) -> Result<(), NodeError> {
+    let node = tracing::Span::current();
     let started = thread::Builder::new().name(name.to_owned()).spawn(move || {
         priority.adopt();
-        work();
+        node.in_scope(work);
     });
     started.map(drop).map_err(NodeError::Resources)
 }

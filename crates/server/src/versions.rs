@@ -54,15 +54,29 @@ fn read_mark(folder: &Path) -> Option<Version> {
     mark.filter(|_| mark == copy).map(Version)
 }
 
+/// Until then a process may be told to restart with release 0.4, which runs one node.
+fn allows_neighbours(version: Version) -> bool {
+    version >= Version::RELEASE_0_5
+}
+
+/// Whether the folders on this machine show that the cluster's nodes may share processes.
+pub fn may_have_neighbours(cluster: &Cluster) -> bool {
+    cluster.nodes.iter().filter_map(|node| read_mark(&node.data_dir)).any(allows_neighbours)
+}
+
 /// Stands between the voters and the members of one process.
 pub(crate) struct Gate {
     admission: Admission,
     folder: PathBuf,
+    /// What the folder is known to be marked with. The version in use may have been learned by a neighbour.
+    mark: Option<Version>,
+    has_neighbours: bool,
 }
 
 impl Gate {
-    pub(crate) fn new(cluster: &Cluster, me: NodeId) -> Self {
-        Self { admission: Admission::new(Versions::CURRENT), folder: cluster.node(me).data_dir.clone() }
+    pub(crate) fn new(cluster: &Cluster, me: NodeId, has_neighbours: bool) -> Self {
+        let folder = cluster.node(me).data_dir.clone();
+        Self { admission: Admission::new(Versions::CURRENT), folder, mark: None, has_neighbours }
     }
 
     /// A member may see `report` only after this. So the folder is marked before anything of a newer version gets into it.
@@ -70,11 +84,16 @@ impl Gate {
         static ONE_AT_A_TIME: Mutex<()> = Mutex::new(());
         self.admission.join(report.versions)?;
         let _turn = ONE_AT_A_TIME.lock().expect("a panic stops the process");
-        let Some(version) = report.version_in_use().filter(|&it| Some(it) > net::versions::in_use()) else {
+        let Some(version) =
+            report.version_in_use().max(net::versions::in_use()).filter(|&it| Some(it) > self.mark)
+        else {
             return Ok(());
         };
         Versions::CURRENT.expect(version)?;
-        if version > Versions::CURRENT.oldest {
+        if self.has_neighbours && !allows_neighbours(version) {
+            return Err(NodeError::NeighboursTooEarly);
+        }
+        if version > Versions::CURRENT.oldest && read_mark(&self.folder) < Some(version) {
             for path in [MARK, COPY_OF_MARK].map(|name| self.folder.join(name)) {
                 durable::replace(&path, format!("{version}\n").as_bytes(), 0o600)
                     .map_err(|cause| NodeError::VersionFile { path, cause })?;
@@ -83,6 +102,7 @@ impl Gate {
                 "the cluster uses version {version}, so this process cannot go back to a release that lacks it"
             );
         }
+        self.mark = Some(version);
         Ok(net::versions::take_up(version)?)
     }
 }

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use config::Address;
 use harness::{Layout, LocalCluster};
-use types::{Grid, NodeId};
+use types::{Grid, NodeId, NodeSet};
 
 const NODE: NodeId = NodeId(0);
 /// Reached only if something hangs.
@@ -43,7 +43,9 @@ fn health_fails_while_the_core_thread_is_stuck_and_not_while_the_node_only_waits
     let layout = Layout::small(Grid::new(1, 1));
     let local = LocalCluster::create(Path::new("never-started"), folder.path(), &layout).unwrap();
     let (cluster, metrics) = (local.cluster().clone(), &local.cluster().node(NODE).metrics);
-    thread::spawn(move || clockwork_server::run(&cluster, NODE, || TURNSTILE.lock().is_err()).unwrap());
+    thread::spawn(move || {
+        clockwork_server::run(&cluster, NodeSet::only(NODE), || TURNSTILE.lock().is_err()).unwrap()
+    });
 
     // There is no arbiter, so it never serves.
     await_page(metrics, "/healthz", 200, "joining\n");

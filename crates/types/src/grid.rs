@@ -240,6 +240,8 @@ impl Grid {
     pub const MAX_ROUTERS: usize = 512;
     /// The most spares, which is as many as a [`ReplicaId`] can name. It limits how far splits can grow a cluster.
     pub const MAX_SPARES: usize = 64;
+    /// The most nodes that run in one process.
+    pub const MAX_NEIGHBOURS: usize = 64;
     /// How many shards share their machines.
     pub const POOL_SHARDS: u16 = 8;
     /// A pool has at least this many spares, if the cluster does. Pools share them when there are too few to go round.

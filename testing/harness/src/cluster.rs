@@ -9,7 +9,7 @@ use std::process::{Child, Command, ExitStatus, Stdio};
 use config::{Cluster, Draft, NodeConfig, Override, VoterConfig};
 use rustix::process::{Pid, Signal, kill_process};
 use tls::{Authority, Role};
-use types::NodeId;
+use types::{NodeId, NodeSet};
 
 use crate::ports::Ports;
 use crate::{Layout, LocalEdge, LocalError, spawner};
@@ -36,7 +36,7 @@ impl From<NodeId> for Process {
 /// A cluster on this machine. Dropping it kills its processes and keeps its folder.
 ///
 /// Every method but `start` does nothing to a process that is not running, and `start` does nothing to one
-/// that is.
+/// that is. A node stands for its whole process, so what is done to it is done to its neighbours.
 #[derive(Debug)]
 pub struct LocalCluster {
     binary: PathBuf,
@@ -45,7 +45,9 @@ pub struct LocalCluster {
     folder: PathBuf,
     cluster: Cluster,
     edge: Option<LocalEdge>,
-    /// A child stays here until it has been waited for, so its pid cannot have passed to another process.
+    /// The nodes of each process that has several.
+    neighbourhoods: Vec<NodeSet>,
+    /// Each is under the first of its nodes. A child stays here until it has been waited for, so its pid cannot have passed to another process.
     children: BTreeMap<Process, Child>,
     _ports: Ports,
     folder_lock: File,
@@ -67,7 +69,9 @@ impl LocalCluster {
             arbiter::initialize(&cluster, layout.hash_key)?;
         }
         Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
-        Ok(Self::new(binary, folder, draft.write(&path)?, ports, lock))
+        let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);
+        local.set_neighbours(layout.has_neighbours);
+        Ok(local)
     }
 
     /// Takes up the cluster in `folder`, with `overrides` written to its file. Nothing is started.
@@ -102,10 +106,32 @@ impl LocalCluster {
             folder,
             cluster,
             edge: None,
+            neighbourhoods: Vec::new(),
             children,
             _ports: ports,
             folder_lock: lock,
         }
+    }
+
+    /// Says whether each replica set runs in one process, before any node has been started.
+    pub fn set_neighbours(&mut self, has_neighbours: bool) {
+        self.neighbourhoods = self.cluster.neighbourhoods();
+        self.neighbourhoods.retain(|nodes| has_neighbours && nodes.len() > 1);
+    }
+
+    /// All that run in the same process, the given one included.
+    pub fn with_neighbours(&self, process: impl Into<Process>) -> Vec<Process> {
+        let process = process.into();
+        let has_it = |nodes: &&NodeSet| matches!(process, Process::Node(node) if nodes.contains(node));
+        self.neighbourhoods
+            .iter()
+            .find(has_it)
+            .map_or(vec![process], |it| it.iter().map(Process::Node).collect())
+    }
+
+    /// The one under whose name they have their child and their log.
+    fn first_with(&self, process: impl Into<Process>) -> Process {
+        self.with_neighbours(process)[0]
     }
 
     /// Where a cluster in `folder` has its cluster file.
@@ -183,7 +209,7 @@ impl LocalCluster {
 
     /// The file that gets the process's output, in all its lives.
     pub fn log_file(&self, process: impl Into<Process>) -> PathBuf {
-        self.folder.join(format!("{}.log", self.name(process)))
+        self.folder.join(format!("{}.log", self.name(self.first_with(process))))
     }
 
     /// That output so far.
@@ -193,12 +219,12 @@ impl LocalCluster {
 
     /// The process's id, until it is killed or [reaped](Self::reap).
     pub fn pid(&self, process: impl Into<Process>) -> Option<u32> {
-        self.children.get(&process.into()).map(Child::id)
+        self.children.get(&self.first_with(process)).map(Child::id)
     }
 
     /// Has the process run `program` from its next start.
     pub fn install(&mut self, process: Process, program: PathBuf) {
-        self.installed.insert(process, program);
+        self.installed.insert(self.first_with(process), program);
     }
 
     /// Starts every process that is not running.
@@ -213,7 +239,7 @@ impl LocalCluster {
 
     /// The same, with a cluster file of its own.
     pub fn start_from(&mut self, process: impl Into<Process>, file: &Path) -> Result<(), LocalError> {
-        let process = process.into();
+        let process = self.first_with(process);
         if self.children.get_mut(&process).is_some_and(|child| exit_of(child).is_none()) {
             return Ok(());
         }
@@ -235,8 +261,10 @@ impl LocalCluster {
 
     /// Sends SIGKILL to all of them before it waits for any.
     pub fn kill_together(&mut self, processes: impl IntoIterator<Item = impl Into<Process>>) {
-        let mut doomed: Vec<_> =
-            processes.into_iter().filter_map(|process| self.children.remove(&process.into())).collect();
+        let mut doomed: Vec<_> = processes
+            .into_iter()
+            .filter_map(|process| self.children.remove(&self.first_with(process)))
+            .collect();
         for child in &mut doomed {
             child.kill().expect("a parent may signal its child");
         }
@@ -284,7 +312,7 @@ impl LocalCluster {
 
     /// How the process ended, if that was not by [`kill`](Self::kill) and it has not been [reaped](Self::reap).
     pub fn exit_status(&mut self, process: impl Into<Process>) -> Option<ExitStatus> {
-        self.children.get_mut(&process.into()).and_then(exit_of)
+        self.children.get_mut(&self.first_with(process)).and_then(exit_of)
     }
 
     /// The processes that have ended by themselves, or by somebody else's hand, since the last call.
@@ -292,14 +320,20 @@ impl LocalCluster {
         let mut ended = Vec::new();
         self.children
             .retain(|&process, child| exit_of(child).map(|exit| ended.push((process, exit))).is_none());
-        ended
+        let each =
+            |(first, exit)| self.with_neighbours(first).into_iter().map(move |process| (process, exit));
+        ended.into_iter().flat_map(each).collect()
     }
 
     fn command(&self, process: Process, binary: &Path) -> Command {
         let mut command = spawner::command(binary);
         match process {
             Process::Voter(_) => command.args(["arbiter", "--name", self.name(process)]),
-            Process::Node(node) => command.args([Role::of(node).name(), "--name", self.name(process)]),
+            Process::Node(node) => {
+                let names: Vec<_> =
+                    self.with_neighbours(process).into_iter().map(|it| self.name(it)).collect();
+                command.args([Role::of(node).name(), "--name", &names.join(",")])
+            }
             Process::Archiver => {
                 let is_late = self.edge.as_ref().is_some_and(|edge| edge.begins_archive_late);
                 command.args(["archive", "--file-seconds", "5", "--to"]).arg(self.data_dir(process));
@@ -315,7 +349,7 @@ impl LocalCluster {
     }
 
     fn signal(&mut self, process: Process, signal: Signal) {
-        if let Some(child) = self.children.get_mut(&process)
+        if let Some(child) = self.children.get_mut(&self.first_with(process))
             && exit_of(child).is_none()
         {
             kill_process(Pid::from_child(child), signal).expect("a parent may signal its child");

@@ -18,6 +18,7 @@ pub struct Layout {
     pub(crate) grid: Grid,
     pub(crate) voters: u8,
     pub(crate) has_configuration: bool,
+    pub(crate) has_neighbours: bool,
     /// Only for a cluster that another release's `dev` makes. It then keeps its feed for an archiver, and stops when that is full.
     #[cfg(feature = "rigs")]
     pub(crate) may_archive: bool,
@@ -136,6 +137,12 @@ impl Layout {
         )
     }
 
+    /// Says whether each replica set runs in one process. Otherwise each node has its own.
+    #[must_use]
+    pub fn with_neighbours(self, has_neighbours: bool) -> Self {
+        Self { has_neighbours, ..self }
+    }
+
     /// Leaves its voters empty, for a restore or an operator to begin the cluster.
     #[must_use]
     pub fn without_configuration(self) -> Self {
@@ -186,6 +193,7 @@ impl Layout {
             grid,
             voters: config::fewest_voters(grid.replicas),
             has_configuration: true,
+            has_neighbours: false,
             #[cfg(feature = "rigs")]
             may_archive: true,
             hash_key: HashKey::new(rand::random()),

@@ -76,6 +76,8 @@ pub enum Profile {
     SecondClock,
     /// Wall clocks step and leap for about as long as the ledger waits. It runs only when it is named.
     Leaps,
+    /// A storm, with or without splits, in which each replica set is one process. It runs only when it is named.
+    Neighbours,
 }
 
 /// One run's cluster, traffic and faults.
@@ -206,8 +208,14 @@ impl Parameters {
         ]);
         let profile =
             profile.unwrap_or_else(|| if wants_spares { Profile::draw_with_spares(rng) } else { drawn });
+        let has_neighbours = profile == Profile::Neighbours;
+        let profile = if has_neighbours { rng.pick(&[Profile::Storm, Profile::Splits]) } else { profile };
         let has_spares = profile.needs_spares() || (wants_spares && profile.allows_spares());
-        let grid = grid(rng, profile, has_spares);
+        let mut grid = grid(rng, profile, has_spares);
+        if has_neighbours {
+            grid =
+                Grid { shards: grid.shards.max(2), routers: grid.routers * u16::from(rng.one_in(4)), ..grid };
+        }
         let slot = Duration::from_micros(rng.weighted(&[(1, 500), (5, 1_000), (3, 2_000), (1, 5_000)]));
         let traffic = traffic(rng, profile, grid, slot);
         let tuning = tuning(rng, profile, grid, slot);
@@ -218,7 +226,7 @@ impl Parameters {
         let mut parameters = Self {
             profile,
             grid,
-            spares: Spares::default(),
+            spares: Spares { neighbours: has_neighbours.then_some(grid.shards), ..Spares::default() },
             parents: Vec::new(),
             voters: Vec::new(),
             settings,

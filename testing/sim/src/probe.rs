@@ -69,6 +69,8 @@ pub enum Probe {
     RouterLostSession,
     SessionLostLongDatagrams,
     RouterDrained,
+    WentToNeighbour,
+    NeighbourNoLongerServed,
     ExcusedBySkew,
 
     RefusedByAdmission,
@@ -164,6 +166,8 @@ impl Probe {
         Self::SealedForSlowness,
         Self::SplitGivenUp,
         Self::VoterDropped,
+        Self::WentToNeighbour,
+        Self::NeighbourNoLongerServed,
     ];
 
     /// What a change of roles shows, each with the processes that it is about. It shows nothing if there are none.

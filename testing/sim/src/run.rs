@@ -87,7 +87,8 @@ impl Run {
         if self.seed % 3 == 2 || tuning.suspect_after > tuning.crash_after {
             tuning.suspect_after = tuning.crash_after;
         }
-        let is_upgraded = parameters.profile == Profile::Storm && self.seed % 3 == 1 && !self.is_plain;
+        let may_upgrade = parameters.profile == Profile::Storm && parameters.spares.neighbours.is_none();
+        let is_upgraded = may_upgrade && self.seed % 3 == 1 && !self.is_plain;
         let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
         let mut world = World::new(parameters, version, self.seed, trace);
         if self.seed % 7 < 2 && !self.is_plain {

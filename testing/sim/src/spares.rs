@@ -22,12 +22,26 @@ pub struct Spares {
     pub are_in_every_zone: bool,
     /// A spare that can be a witness, but is too small to become a replica.
     pub without_room: Option<NodeId>,
+    /// How many nodes a replica set has, if those share a process.
+    pub neighbours: Option<u16>,
 }
 
 impl Spares {
     /// A machine is named after its first process.
     pub fn machine_of(self, process: NodeId) -> NodeId {
-        self.lodger.filter(|&(spare, _)| spare == process).map_or(process, |(_, host)| host)
+        self.first_beside(
+            self.lodger.filter(|&(spare, _)| spare == process).map_or(process, |(_, host)| host),
+        )
+    }
+
+    fn first_beside(self, node: NodeId) -> NodeId {
+        self.neighbours.filter(|_| node.is_node()).map_or(node, |count| NodeId(node.0 / count * count))
+    }
+
+    /// The node and its neighbours.
+    pub fn in_process_of(self, node: NodeId) -> NodeSet {
+        let count = self.neighbours.filter(|_| node.is_node()).unwrap_or(1);
+        (self.first_beside(node).0..).take(count.into()).map(NodeId).collect()
     }
 
     /// All that run on the same machine as `process`.

@@ -11,7 +11,7 @@ use config::{Address, Cluster, Draft, NodeConfig, Override};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role};
 use types::{Epoch, Grid, HashKey, NodeSet, ShardSet};
 
-use crate::cluster_file::ClusterFile;
+use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, Zone, addresses_on, for_voter, hosts_for_voters};
 use crate::network;
 use crate::output::{count, say, say_budgets, size, table};
@@ -197,6 +197,11 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     }
     say_who_needs_which_files(&cluster, args.own_authority);
     say!("Then run:\n\n{}", table(["HOST", "COMMAND"], first_commands(&cluster, path, has_configuration)));
+    if cluster.neighbourhoods().len() < cluster.grid.size() {
+        say!(
+            "\nWith systemd, `clockwork-nodes@r0` runs all of a host's nodes of replica set 0 in one process."
+        );
+    }
     if args.no_configuration {
         say!(
             "\nTo start from a backup, leave out `init --configuration` and follow `clockwork restore --help`. \
@@ -261,8 +266,13 @@ fn first_commands(cluster: &Cluster, path: &Path, has_configuration: bool) -> Ve
         cluster.voters.iter().map(|it| command(it.address.host(), &format!("arbiter --name {}", it.name)));
     let mut steps = Vec::from_iter(voters);
     steps.extend((!has_configuration).then(|| command("any, once", "init --configuration")));
-    steps.extend(cluster.grid.processes().iter().zip(cluster.processes()).map(|(id, process)| {
-        command(process.frames.host(), &format!("{} --name {}", Role::of(id), process.name))
+    let others = (cluster.grid.processes() - cluster.grid.nodes()).iter().map(NodeSet::only);
+    steps.extend(cluster.neighbourhoods().into_iter().chain(others).map(|process| {
+        let first = process.iter().next().expect("a process has something to run");
+        command(
+            cluster.node(first).frames.host(),
+            &format!("{} --name {}", Role::of(first), names(cluster, process)),
+        )
     }));
     steps
 }

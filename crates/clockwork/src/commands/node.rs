@@ -1,28 +1,32 @@
 //! `clockwork node`, `clockwork spare` and `clockwork router`.
 
 use std::env;
-use std::ffi::OsStr;
+use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
 use std::os::unix::process::CommandExt;
 use std::path::Path;
 use std::process::{Command, ExitCode};
+use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::ensure;
-use server::admin::AfterDrain;
+use config::Cluster;
 use tls::Role;
+use types::{Grid, NodeId, NodeSet};
 
-use crate::cluster_file::ClusterFile;
+use crate::cluster_file::{ClusterFile, names};
 use crate::stop::Stop;
+use crate::survey::survey;
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "SIGTERM drains the node, and it exits once the others have gone on without it. The last replica of \
+    after_help = "SIGTERM drains its nodes, and it exits once the others have gone on without them. The last replica of \
     a shard stays until there is another. A second SIGTERM, or any other signal, ends it at once, and loses nothing."
 )]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
-    /// Which node to run, such as r1s0 for replica 1 of shard 0
+    /// Which node to run, such as r1s0 for replica 1 of shard 0. One process can run several of a replica set, which is faster:
+    /// r1s0,r1s1 names them, and r1 stands for all whose addresses are this machine's
     #[arg(long)]
     name: String,
     #[command(flatten)]
@@ -82,24 +86,83 @@ fn run_as(role: Role, file: &ClusterFile, name: &str, replay: Replay) -> anyhow:
     let scheduling = net::host::Scheduling::current();
     let mut cluster = file.load()?;
     cluster.tuning.trust_replay_through = replay.trust_replay_through.map(types::Slot);
-    let process = cluster.find(name)?;
-    let actual = Role::of(process);
-    ensure!(actual == role, "{name} is a {actual}; run `clockwork {actual} --name {name}`");
-    match server::run(&cluster.seen_by_process_in(&cluster.node(process).zone), process, || stop.is_asked())?
-    {
-        AfterDrain::Exit => Ok(ExitCode::SUCCESS),
-        AfterDrain::Restart => {
-            scheduling.restore();
-            Err(start_again(role.name()))
+    let nodes = find(&cluster, role, name)?;
+    let flag = stop.flag();
+    let returning = server::run(&cluster, nodes, move || flag.load(Relaxed))?;
+    // A node may have drained for its neighbour before it has read that its replica set is removed.
+    let returning = file.load().map_or(returning, |latest| returning & latest.grid.processes());
+    if returning.is_empty() {
+        return Ok(ExitCode::SUCCESS);
+    }
+    scheduling.restore();
+    if returning == nodes {
+        return Err(start_again(role.name()));
+    }
+    Err(execute(role.name(), with_name(env::args_os().skip(1), &names(&cluster, returning))))
+}
+
+/// What `--name` says that one process is to run.
+fn find(cluster: &Cluster, role: Role, list: &str) -> anyhow::Result<NodeSet> {
+    let (grid, mut nodes) = (cluster.grid, NodeSet::EMPTY);
+    for name in list.split(',') {
+        let set = grid.nodes().filter(|node| name == format!("r{}", grid.replica_of(node).0));
+        let named =
+            if set.is_empty() { NodeSet::only(cluster.find(name)?) } else { on_this_machine(cluster, set) };
+        ensure!(
+            !named.is_empty(),
+            "no node of {name} has an address of this machine; check the cluster file"
+        );
+        if let Some(actual) = named.iter().map(Role::of).find(|&it| it != role) {
+            anyhow::bail!("{name} is a {actual}; run `clockwork {actual} --name {name}`");
+        }
+        nodes = nodes | named;
+    }
+    let (first, most) = (nodes.iter().next().expect("a list has a name"), Grid::MAX_NEIGHBOURS);
+    if let Some(other) = nodes.iter().find(|&it| !cluster.may_be_neighbours(first, it)) {
+        anyhow::bail!(
+            "{} and {} cannot share a process, as they are not nodes of one replica set on one machine; start one for each",
+            grid.name(first),
+            grid.name(other)
+        );
+    }
+    ensure!(
+        nodes.len() <= most,
+        "a process runs at most {most} nodes; name fewer, and start another for the rest"
+    );
+    Ok(nodes)
+}
+
+fn on_this_machine(cluster: &Cluster, nodes: NodeSet) -> NodeSet {
+    let host = |node: NodeId| cluster.node(node).frames.host();
+    // Each host is looked up once, so a name server that fails now and then cannot leave out one of its nodes.
+    let asked = nodes.filter(|node| nodes.iter().find(|&it| host(it) == host(node)) == Some(node));
+    let found = survey(asked, |node| cluster.node(node).frames.is_on_this_machine());
+    nodes.filter(|node| found.iter().any(|&(other, is_here)| is_here && host(other) == host(node)))
+}
+
+/// The same `words`, with another value for `--name`.
+fn with_name(mut words: impl Iterator<Item = OsString>, name: &str) -> Vec<OsString> {
+    let mut kept = Vec::new();
+    while let Some(word) = words.next() {
+        if word == "--name" {
+            words.next();
+        } else if !word.as_bytes().starts_with(b"--name=") {
+            kept.push(word);
         }
     }
+    kept.extend(["--name", name].map(Into::into));
+    kept
 }
 
 /// Executes the program again in place of this process, with the same arguments. It returns only if that fails.
 pub fn start_again(what: &str) -> anyhow::Error {
+    execute(what, env::args_os().skip(1).collect())
+}
+
+fn execute(what: &str, words: Vec<OsString>) -> anyhow::Error {
     // The path by which it was started, with its links unresolved: a new release may have replaced the file or any of those.
     let program = Path::new(OsStr::from_bytes(rustix::param::linux_execfn().to_bytes()));
-    let error = Command::new(program).args(env::args_os().skip(1)).exec();
+    let error = Command::new(program).args(words).exec();
     anyhow::Error::new(error)
         .context(format!("cannot start {} again; start the {what} by hand", program.display()))
 }

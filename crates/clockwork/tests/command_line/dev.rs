@@ -1,5 +1,6 @@
 //! `clockwork dev`.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -29,13 +30,14 @@ fn sigterm_stops_every_process_and_the_same_command_resumes_the_ledger() {
     let folder = tempfile::tempdir().unwrap();
     let folder = folder.path();
     let (mut dev, pids) = start(folder, "--shards 2");
-    assert_eq!(pids.len(), 7);
+    assert_eq!((pids.len(), BTreeSet::from_iter(&pids).len()), (7, 5), "each replica set has one process");
     decide(folder, "open --account 7 --balance 70").exits(0);
     assert!(dev.end_with(Signal::TERM).success());
     assert!(!pids.into_iter().any(exists));
 
     clockwork(folder, &format!("{DEV} --shards 3")).fails_with("has --replicas 2 --shards 2");
-    let _resumed = start(folder, "--crash-after 60");
+    let (_resumed, pids) = start(folder, "--crash-after 60 --process-per-node");
+    assert_eq!(BTreeSet::from_iter(&pids).len(), 7);
     assert_eq!(decide(folder, "balance --account 7").json()["balance"], 70);
     assert!(fs::read_to_string(folder.join("cluster.toml")).unwrap().contains("\ncrash_after = 60\n"));
 }

@@ -25,6 +25,7 @@ mod logs;
 mod losses;
 mod migration;
 mod monitoring;
+mod neighbours;
 mod operating;
 mod output;
 mod parts;

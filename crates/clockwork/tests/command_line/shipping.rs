@@ -14,6 +14,7 @@ use crate::support::{
 };
 
 const NODE: &str = "clockwork-node@.service";
+const NODES: &str = "clockwork-nodes@.service";
 const SPARE: &str = "clockwork-spare@.service";
 const ROUTER: &str = "clockwork-router@.service";
 const ARBITER: &str = "clockwork-arbiter@.service";
@@ -51,7 +52,7 @@ fn start(name: &str, instance: &str, etc: &Path) -> Background {
 #[test]
 fn systemd_finds_nothing_to_remark_on_in_the_units_and_rates_them_as_hardened() {
     let folder = tempfile::tempdir().unwrap();
-    for name in [NODE, SPARE, ROUTER, ARBITER, EDGE, ARCHIVE, BACKUP, DRILL] {
+    for name in [NODE, NODES, SPARE, ROUTER, ARBITER, EDGE, ARCHIVE, BACKUP, DRILL] {
         let file = folder.path().join(name.replace('@', "@r0s0"));
         fs::write(&file, unit(name, folder.path())).unwrap();
         let analyze = |words: &[&str]| {
@@ -97,6 +98,19 @@ fn the_units_commands_make_a_cluster_that_pays_and_stop_when_asked() {
     assert_eq!(decide(etc, "authorize --account 1 --amount 1").exits(0).json()["balance"], 999);
     assert!(router.end_with(Signal::TERM).success());
     voters.iter_mut().for_each(|voter| _ = voter.end_with(Signal::TERM));
+}
+
+#[test]
+fn the_unit_for_a_replica_set_runs_its_nodes_in_one_process_and_stops_when_asked() {
+    let harness = Harness::laid_out(&Layout::small(types::Grid::new(2, 2)));
+    let etc = harness.path();
+    let _voters: Vec<_> = harness.cluster().voters.iter().map(|it| start(ARBITER, &it.name, etc)).collect();
+    let [_first, mut second] = ["r0", "r1"].map(|name| start(NODES, name, etc));
+    let status = status_when(etc, "every node", |status| states(status) == ["serving"; 4]);
+    let pids = [0, 1, 2, 3].map(|node| &status["nodes"][node]["pid"]);
+    assert!(pids[0] == pids[1] && pids[1] != pids[2] && pids[2] == pids[3], "{pids:?}");
+    assert!(second.end_with(Signal::TERM).success());
+    decide(etc, "open --account 1 --balance 1000").exits(0);
 }
 
 #[test]

@@ -213,6 +213,10 @@ impl Background {
 
     pub fn end_with(&mut self, how: Signal) -> ExitStatus {
         self.signal(how);
+        self.wait_for_end()
+    }
+
+    pub fn wait_for_end(&mut self) -> ExitStatus {
         self.child.wait().unwrap()
     }
 }

@@ -351,8 +351,8 @@ impl Forwarder {
         self.shard_map.clone()
     }
 
-    pub(crate) fn has_one_shard(&self) -> bool {
-        self.cx.config.grid.shards == 1 && self.shard_map.as_ref().is_none_or(|map| map.splits().is_empty())
+    pub(crate) fn known_shards(&self) -> usize {
+        usize::from(self.cx.config.grid.shards) + self.shard_map.as_ref().map_or(0, |map| map.splits().len())
     }
 
     /// How much space the shards have for new IDs, where that has changed since the last call.

@@ -42,8 +42,12 @@ impl Process {
 
     /// [Drains](Self::drain), unless a shard cannot do without the process.
     pub fn ask_to_drain(&mut self, now: Now) -> Result<(), DrainBlocker> {
-        let need = self.members().find_map(Node::need_to_stay);
-        need.map_or(Ok(()), Err).map(|()| self.drain(now))
+        self.need_to_stay().map_or(Ok(()), Err).map(|()| self.drain(now))
+    }
+
+    /// Why a shard cannot do without this node, if one cannot. Its neighbours are asked before it drains.
+    pub fn need_to_stay(&self) -> Option<DrainBlocker> {
+        self.members().find_map(Node::need_to_stay)
     }
 
     /// Has a spare copy its replica's shard, before a drain.

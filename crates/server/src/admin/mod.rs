@@ -50,6 +50,9 @@ pub struct Report<S> {
     pub version: String,
     /// Its process.
     pub pid: u32,
+    /// The other nodes in that process.
+    #[serde(default, with = "types::node_list")]
+    pub neighbours: NodeSet,
     /// How long that has run.
     pub uptime: Duration,
     /// Whether gateways should use it.
@@ -147,6 +150,7 @@ impl ProcessReport {
         let Self {
             version,
             pid,
+            neighbours,
             uptime,
             is_serving,
             is_draining_router,
@@ -168,6 +172,7 @@ impl ProcessReport {
         Some(Report {
             version,
             pid,
+            neighbours,
             uptime,
             is_serving,
             is_draining_router,
@@ -308,6 +313,8 @@ enum Request {
     /// The order holds only in this epoch.
     SplitIn(Epoch, ShardId, #[serde(with = "types::node_list")] NodeSet),
     UnreachedVoters,
+    /// These nodes of the process then stay away. Only a node that has neighbours is asked so.
+    DrainTogether(#[serde(with = "types::node_list")] NodeSet),
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -376,9 +383,14 @@ pub fn accept_loss(cluster: &Cluster, node: NodeId, consent: Consent) -> Result<
     order(cluster, node, &Request::AcceptLoss(consent))
 }
 
-/// Has the node begin to drain, unless its shard needs it.
+/// Has the node begin to drain, unless its shard needs it. Any neighbours drain with it, and start again.
 pub fn drain(cluster: &Cluster, node: NodeId, afterward: AfterDrain) -> Result<(), AdminError> {
     order(cluster, node, &Request::Drain(afterward))
+}
+
+/// The same for a node that has neighbours. Those of its process that are among `staying_away` do not start again.
+pub fn drain_together(cluster: &Cluster, node: NodeId, staying_away: NodeSet) -> Result<(), AdminError> {
+    order(cluster, node, &Request::DrainTogether(staying_away))
 }
 
 /// Has a spare copy the shard of the process's replica, to take its place when it drains. Repeat this every few seconds until then.

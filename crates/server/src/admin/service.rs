@@ -1,7 +1,7 @@
 //! The node's end of an operator's calls. What an operator sends is checked here, before the core sees it.
 
 use std::net::TcpListener;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use config::Cluster;
@@ -10,7 +10,7 @@ use net::host::Priority;
 use protocol::recover::Consent;
 use storage::DiskFaults;
 use tls::{Credentials, Identity};
-use types::{Budgets, Versions};
+use types::{Budgets, NodeId, NodeSet, Versions};
 
 use super::{
     AfterDrain, CALL_TIMEOUT, LEAVING_FOR, ProcessReport, Release, Reply, Request, Room, Space, TERMS,
@@ -21,10 +21,20 @@ use crate::{NodeError, feed, threads};
 
 const MAX_CONNECTIONS: usize = 32;
 
+/// One of the nodes of this process, as far as a drain concerns it.
+#[derive(Clone)]
+pub(crate) struct Resident {
+    pub(crate) node: NodeId,
+    pub(crate) credentials: Credentials,
+    pub(crate) inbox: Inbox,
+}
+
 struct AdminService {
     cluster: Cluster,
     directory: Directory,
-    me: Identity,
+    me: NodeId,
+    /// This node among them.
+    residents: Arc<[Resident]>,
     credentials: Credentials,
     /// A router on its own has no disk.
     disk_faults: Option<DiskFaults>,
@@ -36,11 +46,11 @@ struct AdminService {
 pub(crate) fn serve(
     listener: TcpListener,
     directory: &Directory,
-    credentials: Credentials,
+    Resident { node: me, credentials, inbox }: Resident,
+    residents: Arc<[Resident]>,
     disk_faults: Option<DiskFaults>,
-    inbox: Inbox,
 ) -> Result<(), NodeError> {
-    let (me, directory) = (credentials.identity().clone(), directory.clone());
+    let directory = directory.clone();
     let cluster = Cluster::clone(&directory.cluster());
     let server =
         Server::new(listener, TERMS, credentials.clone(), MAX_CONNECTIONS).map_err(NodeError::Resources)?;
@@ -53,6 +63,7 @@ pub(crate) fn serve(
         cluster,
         directory,
         me,
+        residents,
         credentials,
         disk_faults,
         inbox,
@@ -72,7 +83,9 @@ impl AdminService {
         match request {
             Request::Status => self.ask(Order::Report).map(|report| {
                 let lacks_revocation_list = self.credentials.lacks_revocation_list();
-                Reply::Status(Box::new(ProcessReport { lacks_revocation_list, ..report }))
+                let neighbours =
+                    self.residents.iter().map(|it| it.node).collect::<NodeSet>().without(self.me);
+                Reply::Status(Box::new(ProcessReport { lacks_revocation_list, neighbours, ..report }))
             }),
             Request::Configuration => self.ask(Order::Configuration).map(Reply::Configuration),
             Request::Testify(shard) => self.ask(|done| Order::Testify(shard, done)).map(Reply::Testimonies),
@@ -99,7 +112,7 @@ impl AdminService {
             Request::Space => Some(Reply::Space(Space {
                 host_memory: net::host::host_memory(),
                 free_memory: net::host::free_memory(),
-                free_disk: self.free_disk()?,
+                free_disk: self.free_disk(),
             })),
             Request::UnreachedVoters => Some(Reply::UnreachedVoters(
                 arbiter::connect(&self.directory.cluster(), self.credentials.clone()).unreached(),
@@ -145,15 +158,9 @@ impl AdminService {
                 self.disk_faults.as_ref()?.set(fault);
                 Some(Reply::Done)
             }
-            Request::Drain(afterward) => {
-                let then = match afterward {
-                    AfterDrain::Exit => "exit",
-                    AfterDrain::Restart => "restart",
-                };
-                tracing::info!("{operator} asks this node to drain and {then}");
-                let need = self.ask(|done| Order::Drain(afterward, done))?;
-                Some(need.map_or(Reply::Done, |why| Reply::Refused(format!("{why}; see `clockwork status`"))))
-            }
+            Request::Drain(AfterDrain::Exit) => self.drain(operator, NodeSet::only(self.me)),
+            Request::Drain(AfterDrain::Restart) => self.drain(operator, NodeSet::EMPTY),
+            Request::DrainTogether(staying_away) => self.drain(operator, staying_away),
             Request::AcceptLoss(consent @ Consent { shard, .. }) => {
                 tracing::warn!("{operator} accepts the loss of the missing replicas of shard {}", shard.0);
                 self.ask(|done| Order::AcceptLoss(consent, done)).map(|()| Reply::Done)
@@ -172,26 +179,52 @@ impl AdminService {
                 Err("faults are off; set allow_faults = true in [testing] of its cluster file, and start it again".into())
             }
             Request::SetFaults(faults) => faults.validate().map_err(|error| error.to_string()),
-            Request::Drain(AfterDrain::Restart) => self.cluster.check_restart(&self.credentials, |cluster| {
-                let me = self.me.as_node(cluster.grid).filter(|me| !me.is_router())?;
-                Some(&cluster.node(me).data_dir)
-            }),
             _ => Ok(()),
         }
+    }
+
+    /// The whole process drains, so every node of it must be able to, and those that are not `staying_away` to start again.
+    fn drain(&self, operator: &Identity, staying_away: NodeSet) -> Option<Reply> {
+        let refusal = |node: NodeId, why: String| match node == self.me {
+            true => Reply::Refused(why),
+            false => {
+                Reply::Refused(format!("{} shares its process, and {why}", self.cluster.grid.name(node)))
+            }
+        };
+        let is_needed = |node, why| refusal(node, format!("{why}; see `clockwork status`"));
+        for &Resident { node, ref credentials, ref inbox } in &*self.residents {
+            if !staying_away.contains(node)
+                && let Err(why) = self.cluster.check_restart(credentials, |cluster| {
+                    let node = credentials.identity().as_node(cluster.grid).filter(|it| !it.is_router())?;
+                    Some(&cluster.node(node).data_dir)
+                })
+            {
+                return Some(refusal(node, why));
+            }
+            if node != self.me
+                && let Some(why) = inbox.ask(CALL_TIMEOUT, |it| Input::Order(Order::NeedToStay(it)))?
+            {
+                return Some(is_needed(node, why));
+            }
+        }
+        let then = if staying_away.contains(self.me) { "exit" } else { "restart" };
+        tracing::info!("{operator} asks this node to drain and {then}");
+        let need = self.ask(|done| Order::Drain(Box::new(staying_away), done))?;
+        Some(need.map_or(Reply::Done, |why| is_needed(self.me, why)))
     }
 
     fn room(&self, report: &ProcessReport) -> Option<Room> {
         let ledger = report.status.as_ref()?.ledger.clone().unwrap_or_default();
         Some(Room {
             memory: net::host::usable_memory(),
-            free_disk: self.free_disk()?,
+            free_disk: self.free_disk(),
             taken: Budgets { account_memory: ledger.account_bytes, id_memory: ledger.id_bytes },
         })
     }
 
-    fn free_disk(&self) -> Option<u64> {
-        let folder = &self.cluster.node(self.me.as_node(self.cluster.grid)?).data_dir;
-        Some(net::host::free_disk(folder).unwrap_or(0))
+    fn free_disk(&self) -> u64 {
+        let folder = &self.cluster.node(self.me).data_dir;
+        net::host::free_disk(folder).unwrap_or(0)
     }
 
     fn ask<T>(&self, order: impl FnOnce(Responder<T>) -> Order) -> Option<T> {

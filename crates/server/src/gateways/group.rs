@@ -9,30 +9,41 @@ use std::{io, mem};
 use crossbeam_channel::Receiver;
 use mio::{Events, Poll, Token};
 use router::io::CoreQueues;
-use router::{Admitted, Parcel, Sessions, Shared, Verdict};
+use router::{Admitted, Parcel, Sessions, Shared, Takers, Verdict};
 use types::Moment;
 
+use super::Wake;
 use super::handoff::{BundleReceiver, BundleSender};
 use super::socket::Socket;
 use super::stream::TlsStream;
 
-/// A group's ends of its queues to and from the core.
+/// A group's ends of its queues to and from the cores of its process.
 pub struct Queues {
-    pub requests: BundleSender<Parcel>,
+    pub takers: Takers,
+    /// By the number of the core's node.
+    pub requests: Vec<(BundleSender<Parcel>, Wake)>,
     pub answers: BundleReceiver<Verdict>,
-    pub wake_core: Arc<dyn Fn() + Send + Sync>,
     /// When the core sent the oldest of the answers that are on their way out.
     pub answered_at: Option<Instant>,
 }
 
+impl Queues {
+    fn has_unsent_parcels(&self) -> bool {
+        self.requests.iter().any(|(requests, _)| !requests.is_empty())
+    }
+}
+
 impl CoreQueues for Queues {
     fn push_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
-        self.requests.push(parcel, commands);
+        let (node, parcel) = self.takers.address(parcel);
+        self.requests[node].0.push(parcel, commands);
     }
 
     fn flush_parcels(&mut self) {
-        if self.requests.flush() && self.requests.is_filling_up() {
-            (self.wake_core)();
+        for (requests, wake_core) in &mut self.requests {
+            if requests.flush() && requests.is_filling_up() {
+                wake_core();
+            }
         }
     }
 
@@ -79,7 +90,7 @@ impl Group {
 
     /// Whether it needs a [`read`](Self::read) even if no gateway has sent anything.
     pub fn has_backlog(&self) -> bool {
-        !self.arrivals.is_empty() || !self.queues.requests.is_empty()
+        !self.arrivals.is_empty() || self.queues.has_unsent_parcels()
     }
 
     /// Takes new connections, and passes what the gateways have sent to the core. Returns whether they had sent anything.
@@ -95,7 +106,7 @@ impl Group {
         let wait = self.sessions.answer(now, &mut self.queues, &mut self.socket, has_time);
         if self.has_more_datagrams {
             Duration::ZERO
-        } else if self.queues.requests.is_empty() {
+        } else if !self.queues.has_unsent_parcels() {
             wait
         } else {
             // The core's queue was full, and the core does not say when it has space again.

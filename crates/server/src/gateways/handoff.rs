@@ -7,14 +7,16 @@ use std::time::Instant;
 use crossbeam_channel::{Receiver, Sender};
 use router::Bundle;
 
+/// These two are for each sender.
 const QUEUED_BUNDLES: usize = 64;
 const SPARE_BUNDLES: usize = 8;
 /// A bundle that has grown this large is not reused.
 const LARGE_BYTES: usize = 16 << 20;
 
-pub fn channel<L>() -> (BundleSender<L>, BundleReceiver<L>) {
-    let (give, take) = crossbeam_channel::bounded(QUEUED_BUNDLES);
-    let (give_back, spares) = crossbeam_channel::bounded(SPARE_BUNDLES);
+/// For so many `senders`, which are made by [`another`](BundleSender::another).
+pub fn channel<L>(senders: usize) -> (BundleSender<L>, BundleReceiver<L>) {
+    let (give, take) = crossbeam_channel::bounded(QUEUED_BUNDLES * senders);
+    let (give_back, spares) = crossbeam_channel::bounded(SPARE_BUNDLES * senders);
     (
         BundleSender { bundle: Bundle::default(), queue: give, spares },
         BundleReceiver { queue: take, spares: give_back },
@@ -30,6 +32,11 @@ pub struct BundleSender<L> {
 }
 
 impl<L: Copy> BundleSender<L> {
+    /// One more end of the same queue, with a bundle of its own.
+    pub fn another(&self) -> Self {
+        Self { bundle: Bundle::default(), queue: self.queue.clone(), spares: self.spares.clone() }
+    }
+
     pub fn push(&mut self, label: L, bytes: &[u8]) {
         self.bundle.push(label, bytes);
     }
@@ -51,7 +58,7 @@ impl<L: Copy> BundleSender<L> {
     }
 
     pub fn is_filling_up(&self) -> bool {
-        self.queue.len() > QUEUED_BUNDLES / 2
+        self.queue.capacity().is_some_and(|capacity| self.queue.len() > capacity / 2)
     }
 }
 

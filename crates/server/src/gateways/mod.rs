@@ -9,6 +9,8 @@
 //!                socket: UDP, for all of its connections
 //!              served by a crew of I/O threads, as many as the load needs
 //! ```
+//!
+//! Where nodes share a process, every group has a queue to each of their cores, and every core one to each group.
 
 mod acceptor;
 mod crew;
@@ -30,7 +32,8 @@ use std::time::{Duration, Instant};
 use net::metrics::Histogram;
 use net::{HandshakeQueue, HandshakeQueueLimits, RoleQuotas, Wakeup, descriptor_limit};
 use router::{
-    ConnectionLimits, Controller, MAX_IO_THREADS, Parcel, RouterConfig, RouterStats, Shared, Verdict,
+    ConnectionLimits, Controller, MAX_IO_THREADS, Neighbours, Parcel, RouterConfig, RouterStats, Shared,
+    Takers, Verdict,
 };
 use tls::Credentials;
 use types::{Moment, ShardMap};
@@ -57,9 +60,15 @@ pub struct Limits {
 }
 
 impl Default for Limits {
-    /// Leaves an eighth of the process's descriptors alone: a node that cannot open its own files stops.
     fn default() -> Self {
-        let (descriptors, usual) = (descriptor_limit(), ConnectionLimits::default());
+        Self::for_one_of(1)
+    }
+}
+
+impl Limits {
+    /// For one of so many `routers` in a process. It leaves an eighth of the descriptors alone: a node that cannot open its own files stops.
+    pub(crate) fn for_one_of(routers: usize) -> Self {
+        let (descriptors, usual) = (descriptor_limit() / routers, ConnectionLimits::default());
         Self {
             handshake_queue: HandshakeQueueLimits {
                 places: (descriptors / 8).min(4_096),
@@ -99,6 +108,19 @@ impl Common {
     }
 }
 
+/// What has a core look for requests.
+pub type Wake = Arc<dyn Fn() + Send + Sync>;
+
+/// What one router is opened with.
+pub(crate) struct Opening {
+    pub listener: TcpListener,
+    pub config: RouterConfig,
+    pub credentials: Credentials,
+    pub limits: Limits,
+    pub takers: Takers,
+    pub wake: Wake,
+}
+
 /// Starts the router's threads. The node counts as not serving until [`RouterHandle::flush`] says otherwise.
 ///
 /// The core is expected to look for requests in every slot. `wake` is called only if they pile up.
@@ -106,7 +128,7 @@ pub fn open(
     listener: TcpListener,
     config: RouterConfig,
     credentials: Credentials,
-    wake: Arc<dyn Fn() + Send + Sync>,
+    wake: Wake,
 ) -> io::Result<RouterHandle> {
     open_with_limits(listener, config, credentials, Limits::default(), wake)
 }
@@ -117,32 +139,57 @@ pub fn open_with_limits(
     config: RouterConfig,
     credentials: Credentials,
     limits: Limits,
-    wake: Arc<dyn Fn() + Send + Sync>,
+    wake: Wake,
 ) -> io::Result<RouterHandle> {
-    if !(1..=MAX_IO_THREADS).contains(&config.threads) {
-        return Err(io::Error::other(format!("a router needs between 1 and {MAX_IO_THREADS} threads")));
+    let takers = Neighbours::none().takers();
+    Ok(open_together(vec![Opening { listener, config, credentials, limits, takers, wake }])?.remove(0))
+}
+
+/// Opens the routers of a process, in the order of their nodes' numbers.
+pub(crate) fn open_together(openings: Vec<Opening>) -> io::Result<Vec<RouterHandle>> {
+    let groups = openings.iter().map(|it| it.config.threads).sum();
+    let (mut cores, mut routers, mut ends) = (Vec::new(), Vec::new(), Vec::new());
+    for Opening { config, limits, wake, .. } in &openings {
+        if !(1..=MAX_IO_THREADS).contains(&config.threads) {
+            return Err(io::Error::other(format!("a router needs between 1 and {MAX_IO_THREADS} threads")));
+        }
+        let common = Arc::new(Common {
+            shared: Arc::new(Shared::new(*config, limits.connected)),
+            crew: Crew::new(config.threads)?,
+            origin: Instant::now(),
+            is_closed: false.into(),
+            intake: 0.into(),
+            stages: RouterStages::default(),
+        });
+        let (give_requests, requests) = handoff::channel(groups);
+        let (give_answers, answers) = (0..config.threads).map(|_| handoff::channel(openings.len())).unzip();
+        cores.push((give_requests, Arc::clone(wake)));
+        routers.push(WayBack { common: Arc::clone(&common), groups: give_answers });
+        ends.push(Ends { common, requests, answers });
     }
-    let shared = Arc::new(Shared::new(config, limits.connected));
-    let controller = Controller::new(Arc::clone(&shared));
-    let common = Arc::new(Common {
-        shared,
-        crew: Crew::new(config.threads)?,
-        origin: Instant::now(),
-        is_closed: false.into(),
-        intake: 0.into(),
-        stages: RouterStages::default(),
-    });
+    openings.into_iter().zip(ends).map(|(opening, ends)| start(opening, ends, &cores, &routers)).collect()
+}
+
+/// The receiving ends of one router's queues.
+struct Ends {
+    common: Arc<Common>,
+    requests: BundleReceiver<Parcel>,
+    /// By group.
+    answers: Vec<BundleReceiver<Verdict>>,
+}
+
+fn start(
+    Opening { listener, config, credentials, limits, takers, .. }: Opening,
+    Ends { common, requests, answers }: Ends,
+    cores: &[(BundleSender<Parcel>, Wake)],
+    routers: &[WayBack],
+) -> io::Result<RouterHandle> {
     let mut sockets = bind_datagrams(listener.local_addr()?, config.threads).into_iter();
-    let (mut groups, mut inboxes, mut ends) = (Vec::new(), Vec::new(), Vec::new());
-    for number in 0..config.threads as u8 {
+    let (mut groups, mut inboxes) = (Vec::new(), Vec::new());
+    for (number, answers) in (0..).zip(answers) {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
-        let ((give_requests, requests), (answers, take_answers)) = (handoff::channel(), handoff::channel());
-        let queues = Queues {
-            requests: give_requests,
-            answers: take_answers,
-            wake_core: Arc::clone(&wake),
-            answered_at: None,
-        };
+        let requests = cores.iter().map(|(requests, wake)| (requests.another(), Arc::clone(wake))).collect();
+        let queues = Queues { takers: takers.clone(), requests, answers, answered_at: None };
         groups.push(Mutex::new(Group::new(
             number,
             Arc::clone(&common.shared),
@@ -151,16 +198,16 @@ pub fn open_with_limits(
             sockets.next(),
         )?));
         inboxes.push(arrive);
-        ends.push(GroupChannels { requests, answers });
     }
     let handshake_queue = HandshakeQueue::new(listener, credentials, limits.handshake_queue)?;
     let quotas = RoleQuotas::new(limits.connected.connections);
     let acceptor = Acceptor { common: Arc::clone(&common), arrivals: inboxes, quotas };
 
     let mut router = RouterHandle {
+        controller: Controller::new(Arc::clone(&common.shared)),
         common,
-        groups: ends,
-        controller,
+        requests,
+        routers: routers.iter().map(WayBack::another).collect(),
         wake_acceptor: handshake_queue.wakeup(),
         threads: Vec::new(),
     };
@@ -198,29 +245,42 @@ fn bind_datagrams(address: SocketAddr, groups: usize) -> Vec<UdpSocket> {
 #[derive(Debug)]
 pub struct RouterHandle {
     common: Arc<Common>,
-    groups: Vec<GroupChannels>,
+    requests: BundleReceiver<Parcel>,
+    /// All of the process's, its own among them.
+    routers: Vec<WayBack>,
     controller: Controller,
     wake_acceptor: Arc<Wakeup>,
     threads: Vec<JoinHandle<()>>,
 }
 
+/// One core's way to the groups of one router.
 #[derive(Debug)]
-struct GroupChannels {
-    requests: BundleReceiver<Parcel>,
-    answers: BundleSender<Verdict>,
+struct WayBack {
+    common: Arc<Common>,
+    groups: Vec<BundleSender<Verdict>>,
+}
+
+impl WayBack {
+    fn another(&self) -> Self {
+        Self {
+            common: Arc::clone(&self.common),
+            groups: self.groups.iter().map(BundleSender::another).collect(),
+        }
+    }
 }
 
 impl RouterHandle {
     /// Passes on the requests that have been admitted. Each of their tickets must come back to `answer` exactly once.
-    pub fn take_parcels(&mut self, mut sink: impl FnMut(Parcel, &[u8])) {
-        for sent in self.groups.iter().filter_map(|group| group.requests.take(&mut sink)) {
+    pub fn take_parcels(&mut self, sink: impl FnMut(Parcel, &[u8])) {
+        if let Some(sent) = self.requests.take(sink) {
             self.common.stages.handover.record(sent.elapsed(), 1);
         }
     }
 
     /// Keeps a verdict and its results for the next `flush`.
     pub fn answer(&mut self, verdict: Verdict, results: &[u8]) {
-        self.groups[router::io_thread_of(verdict.ticket)].answers.push(verdict, results);
+        let (router, verdict) = Takers::return_address(verdict);
+        self.routers[router].groups[router::io_thread_of(verdict.ticket)].push(verdict, results);
     }
 
     /// How many of those answers have had each outcome, by its number.
@@ -253,9 +313,12 @@ impl RouterHandle {
         if self.controller.period() > period {
             self.common.crew.muster(now);
         }
-        for (number, group) in self.groups.iter_mut().enumerate() {
-            if group.answers.flush() || has_changed {
-                self.common.crew.ring(number);
+        for WayBack { common, groups } in &mut self.routers {
+            let has_news = has_changed && Arc::ptr_eq(common, &self.common);
+            for (number, answers) in groups.iter_mut().enumerate() {
+                if answers.flush() || has_news {
+                    common.crew.ring(number);
+                }
             }
         }
     }

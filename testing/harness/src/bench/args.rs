@@ -43,6 +43,11 @@ pub struct Args {
     /// The parts into which accounts are divided [default: one for each 16 cores, up to 4]
     #[arg(long, value_name = "P", help_heading = "Cluster")]
     pub(crate) shards: Option<u16>,
+    // This lets one node be measured or struck alone. It is off because one process for a replica set is faster. It is on by
+    // itself for --one-node and `upgrade`. See journal/decisions/one-process-for-a-machine.md.
+    /// Give each node a process, in place of each replica set
+    #[arg(long, help_heading = "Cluster")]
+    pub(crate) process_per_node: bool,
     /// Routers that run on their own, in front of the nodes
     #[arg(long, value_name = "N", default_value_t = 0, help_heading = "Cluster")]
     pub(crate) routers: u16,

@@ -67,6 +67,7 @@ impl<'a> Measurement<'a> {
         let archive = args.parent_of_archive().as_deref().map(archiver::Folder::create).transpose()?;
         let layout = Layout::fitting(setup.grid, memory, &args.parent(), load, Some(&args.overrides))?
             .hashed_with(setup.hash_key())
+            .with_neighbours(!setup.process_per_node)
             .with_feed()
             .set("touch_id_memory", setup.takes_ids_quickly());
         let layout =

@@ -1,6 +1,6 @@
 //! Looks at the processes now and then: through `/proc`, in their folders, and at what they say of themselves.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;
@@ -32,6 +32,7 @@ impl Spent {
 /// The name and the time of each thread of a process, by its id.
 pub(crate) type Threads = BTreeMap<i32, (String, Spent)>;
 
+#[derive(Default)]
 pub(crate) struct NodeSample {
     pub spent: Spent,
     pub threads: Threads,
@@ -43,8 +44,8 @@ pub(crate) struct NodeSample {
 
 pub(crate) struct Sample {
     pub at: Instant,
-    /// By process id, because a restarted node counts from zero again.
-    pub nodes: BTreeMap<u32, NodeSample>,
+    /// By process id, because a restarted node counts from zero again, and then by node. What a process uses is under its first node.
+    pub nodes: BTreeMap<(u32, Option<NodeId>), NodeSample>,
     /// The threads of this process that make the load.
     pub load: Threads,
     pub disk_bytes: u64,
@@ -113,13 +114,16 @@ fn sample(
     let at = Instant::now();
     let mut load = Process::myself().map(|myself| threads(&myself)).unwrap_or_default();
     load.retain(|_, (name, _)| name.starts_with("load"));
-    let running: Vec<_> = pids.iter().filter_map(|(&node, &pid)| Some((node, pid, look_at(pid)?))).collect();
-    let voters = Vec::from_iter(voters.iter().filter_map(|&pid| Some((pid, look_at(pid)?))));
+    let mut seen = BTreeSet::new();
+    let mut look_once = |pid| if seen.insert(pid) { look_at(pid) } else { Some(NodeSample::default()) };
+    let running: Vec<_> =
+        pids.iter().filter_map(|(&node, &pid)| Some((node, pid, look_once(pid)?))).collect();
+    let voters = Vec::from_iter(voters.iter().filter_map(|&pid| Some(((pid, None), look_at(pid)?))));
 
     let frozen = frozen.lock().expect("nothing panics while it holds the set");
     let ask = |(node, pid, sample): (NodeId, u32, NodeSample)| {
         let report = (!frozen.contains(node)).then(|| admin::status(cluster, node).ok()).flatten();
-        (pid, NodeSample { report: report.filter(|report| report.pid == pid), ..sample })
+        ((pid, Some(node)), NodeSample { report: report.filter(|report| report.pid == pid), ..sample })
     };
     let nodes = running.into_iter().map(ask).chain(voters).collect();
     drop(frozen);

@@ -188,7 +188,12 @@ fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
 }
 
 fn drain(measurement: &mut Measurement<'_>, victims: Vec<Process>) -> Result<()> {
-    victims.iter().for_each(|&process| measurement.harness.terminate(process));
+    for &process in &victims {
+        // A second signal would end the process at once.
+        if measurement.harness.local().with_neighbours(process)[0] == process {
+            measurement.harness.terminate(process);
+        }
+    }
     let began = Instant::now();
     while victims.iter().any(|&process| measurement.harness.exit_status(process).is_none()) {
         ensure!(began.elapsed() < DRAIN_LIMIT, "the replica does not drain");

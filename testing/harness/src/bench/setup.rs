@@ -47,6 +47,7 @@ pub(crate) struct Setup {
     pub with_voter: bool,
     pub replicas_lost: u8,
     pub one_node: bool,
+    pub process_per_node: bool,
     pub accounts: u32,
     pub profile_bytes: u16,
     pub gateways: u32,
@@ -110,6 +111,7 @@ impl Setup {
             with_voter: args.with_voter,
             replicas_lost: args.replicas_lost,
             one_node: args.one_node,
+            process_per_node: args.process_per_node || args.one_node || scenario == Scenario::Upgrade,
             accounts: args.accounts.unwrap_or(rounded(accounts)),
             profile_bytes,
             gateways: args.gateways.unwrap_or(rounded(PEAK_GATEWAYS * scale)),
@@ -243,9 +245,10 @@ impl fmt::Display for Setup {
         let routers = if *routers == 0 { String::new() } else { format!(", {routers} routers") };
         let voters =
             format!(", {} voters{}", self.voters, if self.with_voter { " (one goes too)" } else { "" });
+        let processes = if self.process_per_node { " apart" } else { "" };
         write!(
             f,
-            "{scenario:<9} {replicas}x{shards} nodes, {spares} spares{routers}{voters}, {} accounts",
+            "{scenario:<9} {replicas}x{shards} nodes{processes}, {spares} spares{routers}{voters}, {} accounts",
             Count(self.accounts.into())
         )?;
         if self.profile_bytes > 0 {

@@ -21,6 +21,7 @@ pub(crate) struct Setup {
     pub relaxed: Option<Because>,
     /// Whether it begins on an older release, and has a newer one at hand.
     pub has_two_releases: bool,
+    has_neighbours: bool,
     voters: u8,
     sites_apart: Option<Duration>,
     overrides: Vec<Override>,
@@ -55,6 +56,7 @@ pub(crate) fn grid(replicas: u8, shards: u16) -> Setup {
         workload: Workload::default(),
         relaxed: None,
         has_two_releases: false,
+        has_neighbours: false,
         voters: config::fewest_voters(replicas),
         sites_apart: None,
         overrides: Vec::new(),
@@ -87,6 +89,11 @@ impl Setup {
     /// With spares, and so with every answer on as many disks as there are replicas.
     pub fn with_spares(self, spares: u16) -> Self {
         Self { grid: Grid { spares, ..self.grid }, ..self }
+    }
+
+    /// With one process for each replica set.
+    pub fn with_neighbours(self) -> Self {
+        Self { has_neighbours: true, ..self }
     }
 
     pub fn on_two_releases(self) -> Self {
@@ -153,6 +160,7 @@ impl Setup {
         let rate = u64::from(self.workload.rate) / u64::from(self.grid.shards);
         let window_seconds = Settings::default().retry_window_millis / 1_000;
         Layout::small(self.grid)
+            .with_neighbours(self.has_neighbours)
             .with_voters(self.voters)
             .with_sites(self.sites_apart)
             .hashed_with(hash_key(seed))

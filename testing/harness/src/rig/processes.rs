@@ -132,7 +132,7 @@ impl Harness {
     /// Sends SIGTERM, which drains a node.
     pub fn terminate(&mut self, target: impl Target) {
         for process in self.note_fault_of("terminate", target) {
-            self.life(process).is_terminated = true;
+            self.local.with_neighbours(process).into_iter().for_each(|it| self.life(it).is_terminated = true);
             self.local.terminate(process);
         }
     }
@@ -190,9 +190,12 @@ impl Harness {
     pub(super) fn start_process_from(&mut self, process: Process, file: &Path) -> Result<()> {
         self.reap();
         if self.local.pid(process).is_none() {
-            self.lives.insert(process, Life { log_start: self.local.log(process).len(), ..Life::default() });
-            if let Process::Node(node) = process {
-                self.clock_errors.clear(node);
+            let log_start = self.local.log(process).len();
+            for process in self.local.with_neighbours(process) {
+                self.lives.insert(process, Life { log_start, ..Life::default() });
+                if let Process::Node(node) = process {
+                    self.clock_errors.clear(node);
+                }
             }
             self.local.start_from(process, file)?;
         }
@@ -205,7 +208,7 @@ impl Harness {
         } else {
             self.local.unpause(process)
         }
-        self.life(process).is_frozen = is_frozen;
+        self.local.with_neighbours(process).into_iter().for_each(|it| self.life(it).is_frozen = is_frozen);
     }
 
     pub(super) fn process(&self, target: impl Target) -> Process {
@@ -244,7 +247,7 @@ impl Harness {
     fn reap(&mut self) {
         for (process, exit) in self.local.reap() {
             self.life(process).exit = Some(exit);
-            if !self.life(process).may_end_with(exit) {
+            if !self.local.with_neighbours(process).into_iter().any(|it| self.life(it).may_end_with(exit)) {
                 let log = self.recent_log(process);
                 let lines: Vec<_> = log.lines().collect();
                 let last_lines = lines[lines.len().saturating_sub(LAST_LINES)..].join("\n");

@@ -47,6 +47,9 @@ pub struct Setup {
     /// Deals the spares out among all zones: `spare0` to their own, `spare1` to that of replica set 0, and so on.
     #[arg(long)]
     spares_in_every_zone: bool,
+    /// Runs each replica set in one process.
+    #[arg(long)]
+    neighbours: bool,
     /// A spare that is too small to become a replica.
     #[arg(long)]
     without_room: Option<String>,
@@ -201,6 +204,7 @@ impl Setup {
                     .or(find(&self.last_replica_beside).map(|host| (last_replica, host))),
                 without_room: find(&self.without_room),
                 are_in_every_zone: self.spares_in_every_zone,
+                neighbours: self.neighbours.then_some(self.shards),
             },
             settings,
             tuning,

@@ -47,7 +47,12 @@ impl World {
                 self.harm(node, &folders, fault);
             }
             Fault::Corruption | Fault::LostFile => self.harm(node, &folders, fault),
-            Fault::Pause => self.pause(node, span),
+            Fault::Pause => {
+                let process = self.with_neighbours(node);
+                let stopped =
+                    if process.len() > 1 && self.rng.one_in(2) { process } else { NodeSet::only(node) };
+                stopped.iter().for_each(|node| self.pause(node, span));
+            }
             Fault::DelayedTraffic => {
                 self.set_layers(node, |it| it.network.pause_millis = span.as_millis() as u32)
             }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use router::{
     Caller, ConnectionLimits, Controller, Parcel, Path, Permissions, RouterConfig, RouterStats, Sessions,
-    Shared,
+    Shared, Takers, Verdict,
 };
 use types::{Answer, Moment, NodeId, Outcome, ShardId, Ticket};
 
@@ -45,13 +45,16 @@ struct IoThread {
 pub struct Router {
     shared: Arc<Shared>,
     controller: Controller,
+    pub takers: Takers,
     io_threads: Vec<IoThread>,
     outputs: SharedOutputs,
     /// Each open connection's I/O thread, and its index there.
     lines: BTreeMap<Line, (usize, usize)>,
     /// The cost of the requests that were admitted and have not been answered.
     in_flight: u64,
-    /// By ticket, the gateway of each request that is on its way to the core.
+    /// By ticket, the gateway of each request that has been admitted, and is in no parcel yet.
+    admitted: BTreeMap<u64, u32>,
+    /// The same for those on their way to this node's core, from any router of the process.
     senders: BTreeMap<u64, u32>,
     /// By ticket, the number in the history of each attempt that the core has yet to answer.
     tickets: BTreeMap<u64, usize>,
@@ -60,7 +63,7 @@ pub struct Router {
 }
 
 impl Router {
-    pub fn new(parameters: &Parameters, me: NodeId) -> Self {
+    pub fn new(parameters: &Parameters, me: NodeId, takers: Takers) -> Self {
         let RequestPath { io_threads: threads, in_flight_limit, send_windows, .. } = parameters.request_path;
         let (grid, slot) = (parameters.grid, parameters.settings.slot());
         let retry_window = Duration::from_millis(parameters.settings.retry_window_millis);
@@ -84,10 +87,12 @@ impl Router {
         Self {
             io_threads: (0..threads as u8).map(io_thread).collect(),
             controller: Controller::new(Arc::clone(&shared)),
+            takers,
             shared,
             outputs,
             lines: BTreeMap::new(),
             in_flight: 0,
+            admitted: BTreeMap::new(),
             senders: BTreeMap::new(),
             tickets: BTreeMap::new(),
             due: Duration::MAX,
@@ -100,6 +105,23 @@ impl Router {
 
     pub fn stats(&self) -> RouterStats {
         self.shared.stats()
+    }
+
+    /// Returns the gateway of each request.
+    pub fn note_sent(&mut self, parcel: Parcel) -> Vec<u32> {
+        self.in_flight += u64::from(parcel.cost);
+        let tickets = (0..parcel.count).map(|index| parcel.ticket.after(index));
+        tickets.map(|ticket| self.admitted.remove(&ticket.0).expect("it was admitted")).collect()
+    }
+
+    pub fn note_coming(&mut self, parcel: Parcel, gateways: Vec<u32>) {
+        self.senders.extend((parcel.ticket.0..).zip(gateways));
+    }
+
+    pub fn take_verdict(&mut self, verdict: Verdict, results: &[u8], cost: u64) {
+        self.in_flight -= cost;
+        self.io_threads[router::io_thread_of(verdict.ticket)].queues.verdicts.push(verdict, results);
+        self.due = Duration::ZERO;
     }
 
     fn accept(&mut self, now: Moment, line: Line, path: RequestPath) -> Step {
@@ -208,14 +230,9 @@ impl World {
                 self.send_datagram_to_gateway(pid.node, to, datagram);
             }
             Output::Admitted(gateway, ticket) => {
-                _ = self.running(pid).router.senders.insert(ticket.0, gateway)
+                _ = self.running(pid).router.admitted.insert(ticket.0, gateway)
             }
-            Output::Parcel(parcel, commands) => {
-                let at = self.now + self.parameters.request_path.handoff;
-                let process = self.running(pid);
-                process.router.in_flight += u64::from(parcel.cost);
-                process.inbox.add(at, Input::Parcel(parcel, commands));
-            }
+            Output::Parcel(parcel, commands) => self.send_parcel(pid, parcel, commands),
             Output::Refused(gateway, ask, outcome) => {
                 if outcome == Outcome::OVERLOADED {
                     self.tally.reach(Probe::RefusedByAdmission);
@@ -273,34 +290,25 @@ impl World {
         let (node, monotonic) = (pid.node, self.hosts[pid.node].clock.monotonic(self.now));
         // During an upgrade it has only its replica's word, which lags the most.
         let in_use = (!self.is_upgraded).then_some(types::Version::CURRENT);
-        let process = self.hosts[node].process.as_mut().expect("it is this process's iteration");
-        let (mut numbers, mut step) = (Vec::new(), Ok(()));
-        let (router, history, now) = (&mut process.router, &mut self.checker.at_nodes, self.now);
-        let mut give = |ticket: Ticket, answer: Answer| {
-            let Some(number) = router.tickets.remove(&ticket.0) else {
-                fail!(AnsweredOnce, "{node:?} does not owe {answer:?}");
-            };
-            let attempt = history.end(now, number, Some(node), answer)?;
-            if ticket.0 < Ticket::FIRST_INTERNAL.0 {
-                router.in_flight -= attempt.ask.wrapped(|request| request.cost()) as u64;
-            }
-            numbers.push(number);
-            Ok(())
-        };
-        process.core.poll_verdicts(|verdict, results| {
-            if step.is_ok() {
-                step = (0..)
-                    .zip(verdict.answers(results))
-                    .try_for_each(|(index, answer)| give(verdict.ticket.after(index), answer));
+        let (mut verdicts, mut numbers) = (Vec::new(), Vec::new());
+        self.running(pid).core.poll_verdicts(|verdict, results| verdicts.push((verdict, results.to_vec())));
+        for (verdict, results) in verdicts {
+            let mut cost = 0;
+            for (index, answer) in (0..).zip(verdict.answers(&results)) {
+                let Some(number) = self.running(pid).router.tickets.remove(&verdict.ticket.after(index).0)
+                else {
+                    fail!(AnsweredOnce, "{node:?} does not owe {answer:?}");
+                };
+                let attempt = self.checker.at_nodes.end(self.now, number, Some(node), answer)?;
+                cost += attempt.ask.wrapped(|request| request.cost()) as u64;
+                numbers.push(number);
             }
             if verdict.ticket.0 < Ticket::FIRST_INTERNAL.0 {
-                router.io_threads[router::io_thread_of(verdict.ticket)]
-                    .queues
-                    .verdicts
-                    .push(verdict, results);
+                self.send_verdict(pid, verdict, &results, cost);
             }
-        });
-        step?;
+        }
+        let process = self.running(pid);
+        let router = &mut process.router;
         let serving = process.core.shard_map().filter(|_| process.core.is_serving());
         process.core.inform(&mut router.controller, in_use);
         if router.controller.advance(monotonic, serving) || !numbers.is_empty() {

@@ -84,7 +84,14 @@ pub fn drain(
             .say(format!("Nobody can tell whether {} runs. See that it is off.", names(cluster, unknown)));
     }
     wait_for_another_router(cluster, nodes)?;
-    for (node, outcome) in survey(nodes, |node| admin::drain(cluster, node, AfterDrain::Exit)) {
+    let shared = shared_processes(cluster, nodes);
+    // One order covers a process, which may have ended before a second one came.
+    let asked = shared.iter().fold(nodes, |asked, &it| (asked - it) | (it & nodes).iter().take(1).collect());
+    let order = |node| match shared.iter().any(|it| it.contains(node)) {
+        true => admin::drain_together(cluster, node, nodes),
+        false => admin::drain(cluster, node, AfterDrain::Exit),
+    };
+    for (node, outcome) in survey(asked, order) {
         match outcome {
             Err(AdminError::Unreachable { .. }) if !members.contains(node) => {}
             Err(error @ AdminError::Unreachable { .. }) => {
@@ -93,7 +100,28 @@ pub fn drain(
             outcome => outcome?,
         }
     }
-    wait_until_drained(cluster, nodes, timeout, output_mode)
+    wait_until_drained(cluster, nodes, timeout, output_mode)?;
+    for returning in shared.into_iter().map(|it| it - nodes).filter(|it| !it.is_empty()) {
+        output_mode.say(format!("The process starts again with {}.", names(cluster, returning)));
+    }
+    Ok(())
+}
+
+/// All the nodes of each running process that has several, if one of those is among `nodes`.
+fn shared_processes(cluster: &Cluster, nodes: NodeSet) -> Vec<NodeSet> {
+    let grid = cluster.grid;
+    let may_share = |node| grid.nodes().without(node).iter().any(|it| cluster.may_be_neighbours(node, it));
+    let mut found = Vec::new();
+    for (node, report) in survey(nodes.filter(may_share), |node| admin::process_status(cluster, node)) {
+        let process = report.map(|it| it.neighbours.with(node)).ok();
+        found.extend(process.filter(|it| it.len() > 1 && !found.contains(it)));
+    }
+    found
+}
+
+/// The `nodes`, and those that would drain with them.
+pub fn with_neighbours(cluster: &Cluster, nodes: NodeSet) -> NodeSet {
+    shared_processes(cluster, nodes).into_iter().fold(nodes, |all, it| all | it)
 }
 
 /// A process that the operator does not reach is down only if a replica that would hear it does not. Returns those of which no
@@ -144,9 +172,9 @@ pub fn wait_until_drained(
     Ok(())
 }
 
-/// The members among `nodes`, if each of their shards can do without them.
+/// The members among `nodes`, if each shard can do without them and their neighbours.
 pub fn expect_dispensable(cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<NodeSet> {
-    expect_harmless(cluster, Change::Drain(nodes))
+    Ok(expect_harmless(cluster, Change::Drain(with_neighbours(cluster, nodes)))? & nodes)
 }
 
 /// Whether `node` is a member that neither the operator nor any other process of its shards hears. A shard that cannot leave it

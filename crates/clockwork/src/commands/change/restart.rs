@@ -9,7 +9,7 @@ use serde_json::json;
 use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
-use super::drain::{expect_dispensable, read_members};
+use super::drain::{expect_dispensable, read_members, with_neighbours};
 use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
@@ -22,7 +22,8 @@ const TIME_FOR_STANDBYS: Duration = Duration::from_secs(20);
 
 #[derive(Debug, clap::Args)]
 #[command(
-    after_help = "Each process takes up its cluster file afresh, and the release that is now at its program's path."
+    after_help = "Each process takes up its cluster file afresh, and the release that is now at its program's path. Nodes \
+    that share a process restart together."
 )]
 pub struct Args {
     #[command(flatten)]
@@ -63,45 +64,62 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         voters::restart(&cluster, voter, args.timeout, args.output_mode)
             .with_context(|| format!("stopped at {}", voter.name))?;
     }
-    for node in nodes.iter() {
-        let (name, started) = (cluster.grid.name(node), Instant::now());
-        restart(&cluster, node, args.timeout, args.older_feed)
-            .with_context(|| format!("stopped at {name}"))?;
-        let version = admin::process_status(&cluster, node)?.version;
+    let mut left = nodes;
+    while let Some(first) = left.iter().next() {
+        let started = Instant::now();
+        let process = restart(&cluster, first, args.timeout, args.older_feed)
+            .with_context(|| format!("stopped at {}", cluster.grid.name(first)))?;
         let seconds = started.elapsed().as_secs_f64();
-        args.output_mode.say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
-        args.output_mode.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
+        for node in process.iter() {
+            let (name, version) = (cluster.grid.name(node), admin::process_status(&cluster, node)?.version);
+            args.output_mode
+                .say(format!("{name} serves again after {seconds:.1} s, with version {version}."));
+            args.output_mode.report(&json!({ "restarted": name, "seconds": seconds, "version": version }));
+        }
+        left = left - process;
     }
     Ok(())
 }
 
-fn restart(cluster: &Cluster, node: NodeId, timeout: Timeout, older_feed: OlderFeed) -> anyhow::Result<()> {
-    let until_whole = || {
-        timeout.until(|| expect_whole_around(cluster, node))?;
-        // A restart may be the cure for a standby's path. Whether a node can go without one is weighed below.
-        _ = timeout.at_most(TIME_FOR_STANDBYS).until(|| expect_standbys_around(cluster, node));
-        anyhow::Ok(())
+/// Restarts the process of `node`, and returns all that this runs.
+fn restart(
+    cluster: &Cluster,
+    node: NodeId,
+    timeout: Timeout,
+    older_feed: OlderFeed,
+) -> anyhow::Result<NodeSet> {
+    let until_whole = |nodes: NodeSet| {
+        for node in nodes.iter() {
+            timeout.until(|| expect_whole_around(cluster, node))?;
+            // A restart may be the cure for a standby's path. Whether a node can go without one is weighed below.
+            _ = timeout.at_most(TIME_FOR_STANDBYS).until(|| expect_standbys_around(cluster, node));
+        }
+        anyhow::Ok(nodes)
     };
-    until_whole()?;
+    let alone = until_whole(NodeSet::only(node))?;
     if node.is_router() {
-        wait_for_another_router(cluster, NodeSet::only(node))?;
+        wait_for_another_router(cluster, alone)?;
         admin::drain(cluster, node, AfterDrain::Restart)?;
         // The old process drains until it ends, so the cluster is whole only with the new one.
-        return until_whole();
+        return until_whole(alone);
     }
-    expect_dispensable(cluster, NodeSet::only(node))?;
-    older_feed.wait_for_another_source(cluster, NodeSet::only(node), timeout)?;
-    let before = read_members(cluster, NodeSet::only(node))?;
+    let nodes = with_neighbours(cluster, alone);
+    until_whole(nodes - alone)?;
+    expect_dispensable(cluster, nodes)?;
+    older_feed.wait_for_another_source(cluster, nodes, timeout)?;
+    let before = read_members(cluster, nodes)?;
     admin::drain(cluster, node, AfterDrain::Restart)?;
     timeout.until(|| {
-        if let Some(stage) = admin::process_status(cluster, node)?.statuses().find_map(|it| it.drain) {
-            anyhow::bail!("it is still draining: {stage}");
+        for node in nodes.iter() {
+            if let Some(stage) = admin::process_status(cluster, node)?.statuses().find_map(|it| it.drain) {
+                anyhow::bail!("{} is still draining: {stage}", cluster.grid.name(node));
+            }
         }
         ensure!(
-            !read_members(cluster, NodeSet::only(node))?.iter().any(|member| before.contains(member)),
+            !read_members(cluster, nodes)?.iter().any(|member| before.contains(member)),
             "it has yet to leave"
         );
         Ok(())
     })?;
-    until_whole()
+    until_whole(nodes)
 }

@@ -24,6 +24,7 @@ mod datagram_transport;
 mod disks;
 mod elsewhere;
 mod isolation;
+mod neighbours;
 mod network;
 mod operators;
 mod overload;
@@ -105,6 +106,7 @@ impl Scenario {
             operators::SCENARIOS,
             changes::SCENARIOS,
             splits::SCENARIOS,
+            neighbours::SCENARIOS,
             upgrades::SCENARIOS,
             security::SCENARIOS,
             datagram_transport::SCENARIOS,
