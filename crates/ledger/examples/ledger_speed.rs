@@ -10,6 +10,7 @@
     reason = "a benchmark needs a clock and threads"
 )]
 
+use std::collections::VecDeque;
 use std::error::Error;
 use std::time::Duration;
 
@@ -19,8 +20,8 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use rustix::time::{ClockId, clock_gettime};
 use types::{
-    AccountId, Annotations, Buckets, Currency, Entry, Epoch, HashKey, Instruction, Kind, Outcome, Point,
-    ReplicaId, Request, RequestId, Scope, Settings, ShardId, Split, UnixTime,
+    AccountId, Annotations, Buckets, Class, Currency, Digest, Entry, Epoch, HashKey, Instruction, Kind,
+    Outcome, Point, ReplicaId, Request, RequestId, Scope, Settings, ShardId, Split, UnixTime,
 };
 
 const HASH_KEY: HashKey = HashKey::new(*b"not much secret.");
@@ -53,6 +54,15 @@ struct Options {
     /// Split it after the snapshot, and go on as the child.
     #[arg(long)]
     split: bool,
+    /// Only open the accounts and send these kinds of traffic.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<Traffic>,
+    /// Sleep for so long before each slot of payments, as a replica's thread does.
+    #[arg(long, default_value_t = 0)]
+    rest_micros: u64,
+    /// With one seed, any two builds must print the same digest of their answers.
+    #[arg(long)]
+    seed: Option<u64>,
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -63,14 +73,34 @@ enum Extra {
     Currency,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, ValueEnum)]
 enum Traffic {
     Even,
     /// With exponent 1, in which a rank's logarithm is uniform.
     Zipf,
     /// One account takes half, and the rest is even.
     Hot,
+    /// Zipf, and one request in fifty is a retry, as in `clockwork bench`.
+    Usual,
+    /// Zipf, and a tenth are reads, retries and reversals.
+    Mixed,
 }
+
+impl Traffic {
+    /// What a request may do with an earlier payment, and how many in a thousand do each.
+    fn sequels(self) -> (&'static [Kind], usize) {
+        match self {
+            Self::Even | Self::Zipf | Self::Hot => (&[], 1),
+            Self::Usual => (&[Kind::AUTHORIZE], 20),
+            Self::Mixed => (&[Kind::AUTHORIZE, Kind::READ, Kind::REVERSE], 33),
+        }
+    }
+}
+
+/// How many payments a sequel may lie behind. The logarithm of that distance is uniform.
+const FURTHEST_SEQUEL: usize = 3_000_000;
+/// Not every payment can have one.
+const KEEPS_ONE_IN: usize = 8;
 
 /// The processor time that this thread has used, faults included. Other work on the machine disturbs it less
 /// than the wall clock.
@@ -113,21 +143,37 @@ struct Run {
     last: Point,
     scope: Scope,
     random: Xoshiro256PlusPlus,
+    /// Some of the latest payments, newest first.
+    paid: VecDeque<Request<'static>>,
+    answers: Digest,
 }
 
 impl Run {
     /// Applies one slot of requests that are like `model`, but for these accounts and amounts.
     fn apply(&mut self, calls: &mut Calls, model: Request, orders: impl Iterator<Item = (u64, u64)>) {
-        let millis = START_MILLIS + self.last.slot.0;
-        let kind = Kind(model.kind.0 | if self.annotations.is_empty() { 0 } else { Kind::ANNOTATED });
-        let payload = &[&self.annotations, model.payload].concat();
         self.commands.clear();
         for (account, amount) in orders {
-            // Gateways' clocks differ.
-            let id = RequestId::new(millis - self.random.random_range(0..20), self.random.random());
-            Request { kind, id, account: AccountId(account), amount, payload }.encode(&mut self.commands);
+            let id = self.new_id();
+            self.push(Request { id, account: AccountId(account), amount, ..model });
         }
         self.apply_commands(calls);
+    }
+
+    fn new_id(&mut self) -> RequestId {
+        // Gateways' clocks differ.
+        RequestId::new(
+            START_MILLIS + self.last.slot.0 - self.random.random_range(0..20),
+            self.random.random(),
+        )
+    }
+
+    fn push(&mut self, request: Request) {
+        if self.annotations.is_empty() || request.kind == Kind::READ {
+            return request.encode(&mut self.commands);
+        }
+        let payload = &[&self.annotations, request.payload].concat();
+        Request { kind: Kind(request.kind.0 | Kind::ANNOTATED), payload, ..request }
+            .encode(&mut self.commands);
     }
 
     /// A second call makes retries of them all.
@@ -140,7 +186,9 @@ impl Run {
             Entry::new(last.digest, Epoch(1), last.slot.next(), UnixTime(millis * 1_000_000), body.into());
         self.last = entry.point;
         let check = |_, results: &[u8]| {
-            assert!(results[0] <= 2 || results[0] == Outcome::MOVED.0, "outcome {}", results[0])
+            let outcome = Outcome(results[0]);
+            assert!(outcome.class() == Class::Decided || outcome == Outcome::MOVED, "outcome {outcome}");
+            self.answers = self.answers.then(results);
         };
         calls.time(|| {
             if self.ledger.can_speculate(&entry) {
@@ -183,17 +231,39 @@ impl Run {
 
     /// One slot of authorizations.
     fn pay(&mut self, calls: &mut Calls, traffic: Traffic) {
-        let mut order = || {
-            let rank = match traffic {
-                Traffic::Zipf => (self.accounts as f64).powf(self.random.random()) as u64,
-                Traffic::Hot if self.random.random() => 0,
-                Traffic::Even | Traffic::Hot => self.random.random_range(0..self.accounts),
+        let (kinds, share) = traffic.sequels();
+        self.commands.clear();
+        for _ in 0..self.options.in_slot {
+            let request = match kinds.get(self.random.random_range(0..1_000) / share) {
+                Some(&kind) if !self.paid.is_empty() => self.sequel(kind),
+                _ => self.payment(traffic),
             };
-            let most = if rank == 0 { 5 } else { 20_000 };
-            (rank * 2_654_435_761 % self.accounts, self.random.random_range(1..most))
+            self.push(request);
+        }
+        std::thread::sleep(Duration::from_micros(self.options.rest_micros));
+        self.apply_commands(calls);
+    }
+
+    fn payment(&mut self, traffic: Traffic) -> Request<'static> {
+        let rank = match traffic {
+            Traffic::Hot if self.random.random() => 0,
+            Traffic::Even | Traffic::Hot => self.random.random_range(0..self.accounts),
+            _ => (self.accounts as f64).powf(self.random.random()) as u64,
         };
-        let orders: Vec<_> = (0..self.options.in_slot).map(|_| order()).collect();
-        self.apply(calls, model(Kind::AUTHORIZE, 0, &[]), orders.into_iter());
+        let amount = self.random.random_range(1..if rank == 0 { 5 } else { 20_000 });
+        let (id, account) = (self.new_id(), AccountId(rank * 2_654_435_761 % self.accounts));
+        let payment = Request { id, account, ..model(Kind::AUTHORIZE, amount, &[]) };
+        if self.random.random_ratio(1, KEEPS_ONE_IN as u32) {
+            self.paid.truncate(FURTHEST_SEQUEL / KEEPS_ONE_IN);
+            self.paid.push_front(payment);
+        }
+        payment
+    }
+
+    fn sequel(&mut self, kind: Kind) -> Request<'static> {
+        let behind = (self.paid.len() as f64).powf(self.random.random()) as usize - 1;
+        let first = self.paid.swap_remove_front(behind).expect("there are so many");
+        Request { kind, amount: if kind == Kind::AUTHORIZE { first.amount } else { 0 }, ..first }
     }
 
     /// Undoes the entries that are applied speculatively, and applies others, many times over.
@@ -283,7 +353,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         Annotations { currency: Currency::new(978), ..Annotations::default() }.encode(&mut annotations);
     }
     let (accounts, payments) = (options.millions * 1_000_000, options.slots * options.in_slot);
-    let random = Xoshiro256PlusPlus::seed_from_u64(std::process::id().into());
+    let random = Xoshiro256PlusPlus::seed_from_u64(options.seed.unwrap_or(std::process::id().into()));
     let scope = Scope::new(ShardId(0), Buckets::ALL, Vec::new());
     let mut run = Run {
         ledger,
@@ -294,12 +364,19 @@ fn main() -> Result<(), Box<dyn Error>> {
         last: Point::default(),
         scope,
         random,
+        paid: VecDeque::new(),
+        answers: Digest::default(),
     };
     run.open();
-    for traffic in [Traffic::Even, Traffic::Zipf, Traffic::Hot] {
+    let only = run.options.only.clone();
+    for &traffic in if only.is_empty() { Traffic::value_variants() } else { &only } {
         let mut calls = Calls::default();
         (0..run.options.slots).for_each(|_| run.pay(&mut calls, traffic));
         calls.report(&format!("{traffic:?}"), payments, "payment");
+    }
+    println!("digest of the answers: {:016x}", run.answers.0);
+    if !only.is_empty() {
+        return Ok(());
     }
     let mut retries = Calls::default();
     for _ in 0..run.options.slots {
