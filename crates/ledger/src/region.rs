@@ -58,6 +58,8 @@ impl Mapping {
 /// An array of a fixed capacity. An item is all zeros until it is first written.
 pub struct Region<T> {
     mapping: Arc<Mapping>,
+    /// The mapping's address, which spares each access a step.
+    start: usize,
     memory: Memory,
     capacity: usize,
     length: usize,
@@ -89,6 +91,7 @@ impl<T: FromZeros> Region<T> {
         let mapping = Arc::new(Mapping(raw));
         memory.offer_to_warm(&mapping, (0..length * size_of::<T>()).step_by(HUGE_PAGE));
         let mut region = Self {
+            start: mapping.0.as_mut_ptr().expose_provenance(),
             mapping,
             memory: memory.clone(),
             capacity,
@@ -183,7 +186,7 @@ impl<T: FromZeros> Deref for Region<T> {
     fn deref(&self) -> &[T] {
         // SAFETY: the mapping is page-aligned and has space for `capacity` items, and zeros are a valid
         // `T`. Only this region makes references into it.
-        unsafe { std::slice::from_raw_parts(self.mapping.0.as_ptr().cast(), self.length) }
+        unsafe { std::slice::from_raw_parts(std::ptr::with_exposed_provenance(self.start), self.length) }
     }
 }
 
@@ -191,7 +194,9 @@ impl<T: FromZeros> DerefMut for Region<T> {
     #[inline]
     fn deref_mut(&mut self) -> &mut [T] {
         // SAFETY: as for `deref`, and `&mut self` rules out any other reference.
-        unsafe { std::slice::from_raw_parts_mut(self.mapping.0.as_mut_ptr().cast(), self.length) }
+        unsafe {
+            std::slice::from_raw_parts_mut(std::ptr::with_exposed_provenance_mut(self.start), self.length)
+        }
     }
 }
 

@@ -38,12 +38,15 @@ impl Damage {
 #[inline(always)]
 pub fn check_of<const PAIRS: usize>(pairs: [[u64; 2]; PAIRS]) -> Sum {
     const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
-    let mix = |(place, [left, right]): (usize, [u64; 2])| {
-        let [first, second] = [1, 2].map(|it| ODD.wrapping_mul(2 * place as u64 + it));
+    // The compiler does not always inline an array's `map` or an iterator's `sum`.
+    let (mut sum, mut first) = (Wrapping(0), ODD);
+    for &[left, right] in &pairs {
+        let second = first.wrapping_add(ODD);
         let product = u128::from(left ^ first) * u128::from(right ^ second);
-        Wrapping(product as u64 ^ (product >> 64) as u64)
-    };
-    pairs.into_iter().enumerate().map(mix).sum()
+        sum += product as u64 ^ (product >> 64) as u64;
+        first = second.wrapping_add(ODD);
+    }
+    sum
 }
 
 /// Something small, with a running sum of its own.

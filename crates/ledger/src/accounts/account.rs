@@ -107,6 +107,12 @@ impl Account {
         self.number == number.0 && !self.is_vacant()
     }
 
+    /// Whether it is open, and has no controls.
+    #[inline(always)]
+    pub(super) fn is_plain(&self) -> bool {
+        self.traits & (STATUS | HAS_CONTROLS) == Status::OPEN.0
+    }
+
     #[inline]
     pub fn is_closed(&self) -> bool {
         self.status() == Status::CLOSED
@@ -188,6 +194,12 @@ impl Account {
     pub(super) fn check(&self) -> Wrapping<u64> {
         let [number, net, limit, traits] = self.to_words();
         check_of([[number, net], [limit, traits]])
+    }
+
+    /// What its check gains if it gets this net balance.
+    #[inline(always)]
+    pub(super) fn change_of_check(&self, net: i64) -> Wrapping<u64> {
+        Self { net, ..*self }.check() - self.check()
     }
 
     /// Without its annex.

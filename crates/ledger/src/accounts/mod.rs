@@ -239,12 +239,32 @@ impl Accounts {
         &self.table[row]
     }
 
-    /// The one way to change an account or its annex.
+    /// The account, if it is where the look-up has guessed, and [plain](Account::is_plain).
+    #[inline(always)]
+    pub fn plain(&self, key: AccountKey) -> Option<(Row, &Account)> {
+        let account = &self.table[key.guess];
+        (account.number() == key.number && account.is_plain()).then_some((key.guess, account))
+    }
+
+    /// The way to change an account or its annex.
     #[inline(always)]
     pub fn edit(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
         self.finish_edit();
+        (self.being_edited, self.checks) = (Some(row), self.checks - self.table[row].check());
+        self.preserve(row)
+    }
+
+    /// A cheaper way to change only that. The last edit must be [finished](Self::finish_edit).
+    #[inline(always)]
+    pub fn set_net(&mut self, row: Row, net: i64) {
+        self.checks += self.table[row].change_of_check(net);
+        self.preserve(row).0.net = net;
+    }
+
+    /// Keeps what an undo and the running snapshot need of a row that is about to change.
+    #[inline(always)]
+    fn preserve(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
         let account = &mut self.table[row];
-        (self.being_edited, self.checks) = (Some(row), self.checks - account.check());
         self.edited.save(|| *account);
         if self.snapshot.is_owed(row, account) {
             self.snapshot.write_early(account, &self.annexes);

@@ -16,7 +16,7 @@ use types::{AccountId, HashKey, HashUse, RequestId};
 
 use super::pages::Block;
 use super::tables::{Home, KeyHash, Table, Tables};
-use crate::region::{BATCH, fetch_batch};
+use crate::region::BATCH;
 use crate::undo::{Map, Saved, UndoStep, Value};
 use crate::{Memory, OutOfMemory};
 
@@ -89,6 +89,18 @@ pub struct Vacancy {
     home: Home,
 }
 
+/// Where the search for a key starts: the place of its table, and a line.
+#[derive(Clone, Copy)]
+pub struct Spot {
+    place: usize,
+    line: usize,
+}
+
+impl Spot {
+    /// That of a stray.
+    pub const NONE: Self = Self { place: usize::MAX, line: usize::MAX };
+}
+
 #[derive(Clone, Copy, Default)]
 struct Totals {
     /// The earlier buckets are forgotten.
@@ -114,7 +126,7 @@ pub struct Buckets {
     /// A guess at the same by a bucket's last bits, without a walk through the tree.
     likely_places: Vec<u32>,
     /// For undoing: the table and the line of each insertion, and what was kept as each entry began.
-    inserted: Saved<(usize, usize)>,
+    inserted: Saved<Spot>,
     first_kept_before: VecDeque<Bucket>,
     /// For each entry that can be undone, the tables that its holes have taken out of `places`.
     holed: VecDeque<Vec<(Bucket, usize)>>,
@@ -178,7 +190,7 @@ impl Buckets {
         self.totals.undo_step(undo_step);
         self.strays.undo_step(undo_step);
         self.stray_counts.undo_step(undo_step);
-        for (place, line) in self.inserted.undo_step(undo_step).into_iter().rev() {
+        for Spot { place, line } in self.inserted.undo_step(undo_step).into_iter().rev() {
             let (_, table) = self.tables[place].as_mut().expect("a table stays while an undo may need it");
             self.pool.take_back(table, line);
             if table.keys() == 0 {
@@ -273,17 +285,51 @@ impl Buckets {
         self.tables[place].as_ref().map(|(_, table)| (place, table))
     }
 
-    /// Where the search for a key starts.
     #[inline(always)]
-    pub fn address_of(&self, key: &RequestKey) -> &u16 {
-        self.table_of(key).map_or(&0, |(_, table)| self.pool.address_of(table, key.hash))
+    pub fn spot_of(&self, key: &RequestKey) -> Spot {
+        self.table_of(key)
+            .map_or(Spot::NONE, |(place, table)| Spot { place, line: self.pool.line_of(table, key.hash) })
+    }
+
+    #[inline(always)]
+    pub fn fetch(&self, spots: &[Spot]) {
+        self.pool.fetch(spots.iter().map(|spot| spot.line));
+    }
+
+    #[inline(always)]
+    pub fn layout(&self) -> u64 {
+        self.pool.layout()
+    }
+
+    /// Adds a key that is surely new, unless that would change the layout. There must be space, and it is yet to be
+    /// [counted](Self::count_inserted).
+    #[inline(always)]
+    pub fn insert_if_new(&mut self, Spot { place, line }: Spot, key: &RequestKey, block: Block) -> bool {
+        if let Some(Some((_, table))) = self.tables.get_mut(place)
+            && let Some(home) = self.pool.home_for_new(table, line, key.hash)
+            && !table.is_full()
+        {
+            let line = self.pool.insert(table, home, key.hash, block);
+            self.inserted.save(|| Spot { place, line });
+            return true;
+        }
+        false
+    }
+
+    #[inline(always)]
+    pub fn count_inserted(&mut self, ids: usize) {
+        self.totals.ids += ids;
+        self.ids_since_opening += ids;
     }
 
     /// Where the key can go, if its table surely does not have it, and there is space for it.
     #[inline(always)]
     pub fn vacancy_for_new(&self, key: &RequestKey) -> Option<Vacancy> {
         let (place, table) = self.table_of(key).filter(|_| self.has_space_for(ID_BYTES))?;
-        Some(Vacancy { place, home: self.pool.home_for_new(table, key.hash)? })
+        Some(Vacancy {
+            place,
+            home: self.pool.home_for_new(table, self.pool.line_of(table, key.hash), key.hash)?,
+        })
     }
 
     /// Every block that may have a stored response with this key, once.
@@ -325,11 +371,16 @@ impl Buckets {
         self.used_bytes() + bytes <= self.budget
     }
 
+    /// For those whose buckets have tables.
+    #[inline(always)]
+    pub fn has_space_for_ids(&self, ids: usize) -> bool {
+        self.has_space_for(charge(ids, 0))
+    }
+
     /// There must be space for the key.
     #[inline(always)]
     pub fn insert(&mut self, vacancy: Option<Vacancy>, key: &RequestKey, block: Block) {
-        self.totals.ids += 1;
-        self.ids_since_opening += 1;
+        self.count_inserted(1);
         match vacancy {
             Some(Vacancy { place, home }) => self.insert_at(place, Some(home), key.hash, block),
             None => self.insert_anywhere(&{ *key }, block),
@@ -345,7 +396,9 @@ impl Buckets {
         hash_key.hash_columns(HashUse::Table, words.each_ref().map(|column| &column[..]), &mut hashes);
         let keys = (batch.iter().zip(&hashes))
             .map(|(&(account, id, block), &hash)| (RequestKey::hashed(account, id, hash), block));
-        fetch_batch(keys.clone(), |(key, _)| self.address_of(&key));
+        let mut spots = [Spot::NONE; BATCH];
+        spots.iter_mut().zip(keys.clone()).for_each(|(spot, (key, _))| *spot = self.spot_of(&key));
+        self.fetch(&spots);
         for (key, block) in keys {
             let vacancy = |(place, table)| Vacancy { place, home: self.pool.home(table, key.hash) };
             self.insert(self.table_of(&key).map(vacancy), &key, block);
@@ -357,7 +410,7 @@ impl Buckets {
         let (_, table) = self.tables[place].as_mut().expect("a bucket's place has its table");
         let home = home.unwrap_or_else(|| self.pool.home(table, hash));
         let line = self.pool.insert(table, home, hash, block);
-        self.inserted.save(|| (place, line));
+        self.inserted.save(|| Spot { place, line });
     }
 
     #[inline(never)]

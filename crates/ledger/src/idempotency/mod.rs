@@ -12,6 +12,7 @@
 
 mod buckets;
 mod chains;
+mod filing;
 mod holes;
 mod late;
 mod page;
@@ -25,8 +26,8 @@ mod tables;
 use types::planted::Bug;
 use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
-pub use buckets::RequestKey;
 use buckets::{Buckets, Vacancy};
+pub use buckets::{RequestKey, Spot};
 pub use chains::Note;
 use holes::Holes;
 pub use pages::PageSpan;
@@ -135,12 +136,6 @@ impl IdempotencyTable {
 
     pub fn has_sound_totals(&self) -> bool {
         self.horizon_millis.is_sound() && self.holes.is_sound()
-    }
-
-    /// Where the search for a key starts.
-    #[inline(always)]
-    pub fn address_of(&self, key: &RequestKey) -> &u16 {
-        self.buckets.address_of(key)
     }
 
     /// What is known of this account and ID, or the refusal if that can no longer be told.
@@ -259,7 +254,7 @@ impl IdempotencyTable {
         if Bug::ForgetWithoutHorizon.is_planted() && self.has_forgotten(key.id.millis()) {
             return;
         }
-        self.gauge.count_id();
+        self.gauge.count_ids(1);
         let block = self.pages.append(stream, stored_response);
         self.buckets.insert(vacancy, key, block);
     }

@@ -11,7 +11,7 @@ use std::num::Wrapping;
 use std::ops::Range;
 
 use types::cache::Address;
-use types::{AccountId, Budgets, Digest, Malformed, RequestId};
+use types::{AccountId, Budgets, Digest, Kind, Malformed, RequestId};
 
 use super::holes::Spans;
 use super::page::{BLOCK_BYTES, HEADER_BYTES, PageReader, PageWriter};
@@ -273,11 +273,19 @@ impl Pages {
         };
         let (page, start) = (self.pages.edit(place), place * self.place_bytes);
         let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
-        let block = note_start(&page.writer, start, starts);
-        Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES).prefetch();
+        let block = block_at(start, &page.writer);
         page.note_id(stream, stored_response.id);
-        page.writer.append(stored_response, bytes);
+        append_to(&mut page.writer, bytes, starts, stored_response);
         block
+    }
+
+    /// For the last page of the timely IDs, if there is one.
+    #[inline(always)]
+    pub fn timely_appender(&mut self) -> Option<Appender<'_>> {
+        let place = self.filling[usize::from(Stream::TIMELY.0)]?;
+        let (page, start) = (self.pages.edit(place), place * self.place_bytes);
+        let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
+        Some(Appender { writer: page.writer, newest_millis: page.newest_millis, page, start, bytes, starts })
     }
 
     /// Extends the CRCs of the pages that are being filled.
@@ -485,7 +493,8 @@ impl Pages {
         let (space, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
         space[..bytes.len()].copy_from_slice(bytes);
         while !reader.rest().is_empty() {
-            let block = note_start(&page.writer, start, starts);
+            let block = block_at(start, &page.writer);
+            note_start(&page.writer, starts);
             let StoredResponse { account, id, framed, .. } = reader.read()?;
             page.writer.pass(framed, bytes.len() - reader.rest().len() - page.writer.length);
             page.note_id(stream, id);
@@ -498,12 +507,57 @@ impl Pages {
     }
 }
 
-/// Returns the block of the writer's next stored response, in a page at `page_start`, and notes it if it is the first there.
+/// Appends many stored responses to one page. It works on copies, which can stay in registers, until it is [finished](Self::finish).
+pub struct Appender<'a> {
+    writer: PageWriter,
+    newest_millis: u64,
+    page: &'a mut Page,
+    start: usize,
+    bytes: &'a mut [u8],
+    starts: &'a mut [u8],
+}
+
+impl Appender<'_> {
+    #[inline(always)]
+    pub fn has_space_for(&self, kind: Kind) -> bool {
+        self.bytes.get(self.writer.length..).is_some_and(|rest| rest.len() >= StoredResponse::space_for(kind))
+    }
+
+    #[inline(always)]
+    pub fn next_block(&self) -> Block {
+        block_at(self.start, &self.writer)
+    }
+
+    #[inline(always)]
+    pub fn append(&mut self, stored_response: &StoredResponse) {
+        self.newest_millis = self.newest_millis.max(stored_response.id.millis());
+        append_to(&mut self.writer, self.bytes, self.starts, stored_response);
+    }
+
+    #[inline(always)]
+    pub fn finish(self) {
+        (self.page.writer, self.page.newest_millis) = (self.writer, self.newest_millis);
+    }
+}
+
 #[inline(always)]
-fn note_start(writer: &PageWriter, page_start: usize, starts: &mut [u8]) -> Block {
+fn append_to(writer: &mut PageWriter, bytes: &mut [u8], starts: &mut [u8], stored_response: &StoredResponse) {
+    note_start(writer, starts);
+    Address::of(&bytes[writer.length..]).lines_on(PREFETCH_LINES).prefetch();
+    writer.append(stored_response, bytes);
+}
+
+/// That of the writer's next stored response, in a page at `page_start`.
+#[inline(always)]
+fn block_at(page_start: usize, writer: &PageWriter) -> Block {
+    Block((page_start.wrapping_add(writer.length) / BLOCK_BYTES) as u32)
+}
+
+/// Notes where that begins, if it is the first of its block.
+#[inline(always)]
+fn note_start(writer: &PageWriter, starts: &mut [u8]) {
     const { assert!(StoredResponse::MAX_BYTES <= u8::MAX as usize) };
     if writer.begins_block() {
         starts[writer.length / BLOCK_BYTES] = (writer.length % BLOCK_BYTES) as u8;
     }
-    Block(((page_start + writer.length) / BLOCK_BYTES) as u32)
 }

@@ -17,8 +17,8 @@ pub struct Gauge {
 
 impl Gauge {
     #[inline]
-    pub fn count_id(&mut self) {
-        self.ids_since += 1;
+    pub fn count_ids(&mut self, count: usize) {
+        self.ids_since += count as u64;
     }
 }
 

@@ -7,6 +7,8 @@
 //! IDs that are over a minute ahead come only with wall clocks that are ahead too, and are kept by those. They borrow the first and the
 //! last of the early streams.
 
+use std::ops::RangeInclusive;
+
 use types::RequestId;
 
 /// An ID is timely unless it is ahead by more than this part of the retry window.
@@ -28,6 +30,7 @@ pub struct Stream(pub u8);
 impl Stream {
     /// No table has more.
     pub const MOST: usize = LEADS + 1;
+    pub const TIMELY: Self = Self(0);
     const BEHIND: Self = Self(LEADS as u8);
 
     /// Whether its IDs are ahead.
@@ -71,10 +74,10 @@ impl Streams {
     pub(super) fn of(&self, id_millis: u64, now_millis: u64, wall_millis: Option<u64>) -> Stream {
         match id_millis.saturating_sub(now_millis) {
             _ if now_millis.saturating_sub(id_millis) > self.behind => Stream::BEHIND,
-            lead_millis if lead_millis <= self.leads[0] => Stream(0),
+            lead_millis if lead_millis <= self.leads[0] => Stream::TIMELY,
             lead_millis
                 if lead_millis > RequestId::MOST_MILLIS_AHEAD
-                    && wall_millis.is_some_and(|wall| !self.is_timely(id_millis, wall)) =>
+                    && wall_millis.is_some_and(|wall| !self.timely(wall).contains(&id_millis)) =>
             {
                 Stream(1)
             }
@@ -82,14 +85,16 @@ impl Streams {
         }
     }
 
-    fn is_timely(&self, id_millis: u64, now_millis: u64) -> bool {
-        id_millis <= now_millis + self.leads[0] && now_millis.saturating_sub(id_millis) <= self.behind
+    /// The times of the IDs that go into the first stream.
+    #[inline(always)]
+    pub(super) fn timely(&self, now_millis: u64) -> RangeInclusive<u64> {
+        now_millis.saturating_sub(self.behind)..=now_millis + self.leads[0]
     }
 
     #[inline(always)]
     fn ahead_by(&self, lead_millis: u64) -> Stream {
         if lead_millis <= self.leads[0] {
-            return Stream(0);
+            return Stream::TIMELY;
         }
         let lead_millis = lead_millis.min(RequestId::MOST_MILLIS_AHEAD);
         Stream(self.leads.iter().take_while(|&&most| most < lead_millis).count() as u8)

@@ -46,12 +46,22 @@ impl Line {
     /// A bit for each cell whose tag agrees with `tag` within `mask`.
     #[inline(always)]
     fn matches(&self, tag: i16, mask: i16) -> u32 {
-        let [tag, mask] = [tag, mask].map(i16x8::splat);
-        let from = |first: usize| {
-            let tags = i16x8::from_slice_unaligned(&self.tags[first..]);
-            ((tags ^ tag) & mask).simd_eq(i16x8::ZERO).to_bitmask() << first
-        };
+        let from = |first: usize| self.agreeing(first, tag, mask).to_bitmask() << first;
         (from(0) | from(LINE_CELLS - 8)) & !u32::MAX.wrapping_shl(self.taken.into())
+    }
+
+    /// Whether a search for the hash must look closer. Empty cells agree too seldom to be worth leaving out.
+    #[inline(always)]
+    fn may_lead_to(&self, hash: KeyHash, mask: i16) -> bool {
+        let agreeing = self.agreeing(0, hash.tag(), mask) | self.agreeing(LINE_CELLS - 8, hash.tag(), mask);
+        agreeing.any() || self.passed & hash.passing_bit() != 0
+    }
+
+    /// For eight cells from the `first`.
+    #[inline(always)]
+    fn agreeing(&self, first: usize, tag: i16, mask: i16) -> i16x8 {
+        let tags = i16x8::from_slice_unaligned(&self.tags[first..]);
+        (tags & i16x8::splat(mask)).simd_eq(i16x8::splat(tag & mask))
     }
 
     fn block(&self, cell: usize, tag_mask: i16) -> Block {
@@ -133,6 +143,12 @@ impl Table {
     pub fn keys(&self) -> usize {
         self.keys
     }
+
+    /// Whether the next key needs another level.
+    #[inline(always)]
+    pub fn is_full(&self) -> bool {
+        self.keys == self.capacity
+    }
 }
 
 /// The line that a key tries first, and its next cell, for as long as the table does not change.
@@ -152,6 +168,8 @@ pub struct Tables {
     /// The bits of a tag that are the hash's.
     tag_mask: i16,
     keys: usize,
+    /// How often a table has gained or lost a level.
+    layout: u64,
 }
 
 impl Tables {
@@ -167,6 +185,7 @@ impl Tables {
             most_cleared_at_once: MOST_CLEARED_AT_ONCE,
             tag_mask: -1 << (block_limit.ilog2() + 1).saturating_sub(LOW_BITS),
             keys: 0,
+            layout: 0,
         })
     }
 
@@ -184,6 +203,7 @@ impl Tables {
     /// Makes space in the table for about so many more `keys`.
     #[cold]
     pub fn add_level(&mut self, table: &mut Table, keys: usize) {
+        self.layout += 1;
         let wanted = keys.max(1).div_ceil(SEGMENT_KEYS);
         let mut level = self.clear(wanted.min(self.most_cleared_at_once));
         level.extend(self.cleared.drain(self.cleared.len().saturating_sub(wanted - level.len())..));
@@ -215,23 +235,37 @@ impl Tables {
     }
 
     pub fn recycle(&mut self, table: Table) {
-        self.keys -= table.keys;
+        (self.keys, self.layout) = (self.keys - table.keys, self.layout + 1);
         let needed = (self.keys / PARTS_OF_LEAST_GROWTH / SEGMENT_KEYS).min(self.cleared.len());
         self.recycled.extend(self.cleared.drain(needed..));
         table.full.iter().chain([&table.newest]).for_each(|level| self.recycled.extend(&level.0));
     }
 
-    /// Where the key would go. It prefetches what else a search reads.
     #[inline(always)]
-    pub fn address_of(&self, table: &Table, hash: KeyHash) -> &u16 {
-        table.full.iter().for_each(|level| Address::of(&self.lines[level.home(hash)]).prefetch());
-        &self.lines[table.newest.home(hash)].taken
+    pub fn layout(&self) -> u64 {
+        self.layout
     }
 
-    /// The key's home in the newest level, unless the table may have the key.
+    /// The line that the key tries first. It prefetches what else a search reads.
     #[inline(always)]
-    pub fn home_for_new(&self, table: &Table, hash: KeyHash) -> Option<Home> {
-        let home = self.home(table, hash);
+    pub fn line_of(&self, table: &Table, hash: KeyHash) -> usize {
+        for level in &table.full {
+            Address::of(&*self.lines).lines_on(level.home(hash)).prefetch();
+        }
+        table.newest.home(hash)
+    }
+
+    /// Reads each of these lines that there is. A processor may drop a prefetch when it has many under way, but not a read.
+    #[inline(always)]
+    pub fn fetch(&self, lines: impl Iterator<Item = usize>) {
+        let all = &*self.lines;
+        std::hint::black_box(lines.filter_map(|line| all.get(line)).fold(0, |sum, line| sum ^ line.taken));
+    }
+
+    /// The key's home, which is in this `line`, unless the table may have the key.
+    #[inline(always)]
+    pub fn home_for_new(&self, table: &Table, line: usize, hash: KeyHash) -> Option<Home> {
+        let home = Home { line, cell: self.lines[line].taken.into() };
         let mut may_have = self.may_be_in(&table.newest, home.line, hash);
         for level in &table.full {
             may_have |= self.may_be_in(level, level.home(hash), hash);
@@ -247,11 +281,13 @@ impl Tables {
 
     #[inline(always)]
     fn may_be_in(&self, level: &Level, home: usize, hash: KeyHash) -> bool {
-        let home = &self.lines[home];
+        self.lines[home].may_lead_to(hash, self.tag_mask) && self.has_match(level, hash)
+    }
+
+    #[cold]
+    fn has_match(&self, level: &Level, hash: KeyHash) -> bool {
         let mut has_match = false;
-        if home.matches(hash.tag(), self.tag_mask) | u32::from(home.passed & hash.passing_bit()) != 0 {
-            self.visit_level(level, hash, |_| has_match = true);
-        }
+        self.visit_level(level, hash, |_| has_match = true);
         has_match
     }
 
@@ -280,16 +316,17 @@ impl Tables {
         let is_free = home.cell < LINE_CELLS && table.keys < table.capacity;
         let Home { line: place, cell } = if is_free { home } else { self.find_cell(table, hash) };
         (table.keys, self.keys) = (table.keys.wrapping_add(1), self.keys.wrapping_add(1));
-        let (line, [a, b, c, high]) = (&mut self.lines[place], block.0.to_le_bytes());
-        (line.tags[cell], line.lows[cell]) = (hash.tag() & self.tag_mask | i16::from(high), [a, b, c]);
+        let (line, bytes) = (&mut self.lines[place], block.0.to_le_bytes());
+        line.tags[cell] = hash.tag() & self.tag_mask | i16::from(bytes[3]);
+        line.lows[cell].copy_from_slice(&bytes[..3]);
         line.taken = cell as u16 + 1;
         place
     }
 
     /// An empty cell for a key whose home or table is full.
-    #[inline(never)]
+    #[cold]
     fn find_cell(&mut self, table: &mut Table, hash: KeyHash) -> Home {
-        if table.keys == table.capacity {
+        if table.is_full() {
             // The first guess is seldom short by much. Once it has been, the table doubles.
             self.add_level(table, if table.full.is_empty() { table.keys / 2 } else { table.keys });
         }
@@ -309,7 +346,7 @@ impl Tables {
         if table.capacity - table.keys == table.newest.0.len() * SEGMENT_KEYS {
             let emptied = std::mem::replace(&mut table.newest, table.full.pop().unwrap_or_default());
             self.recycled.extend(&emptied.0);
-            table.capacity = table.keys;
+            (table.capacity, self.layout) = (table.keys, self.layout + 1);
         }
     }
 }

@@ -4,7 +4,7 @@
 //! is there space to remember it. Only then is it decided, and whatever is decided is remembered, declines too.
 //!
 //! Whatever moves money is decided by a [`LiveAccount`]. The main job, an authorization with a new ID, has a
-//! [short way](short_way) there.
+//! [short way](short_way) there, and mostly comes in [runs].
 //! A purchase's [events] are decided by the rules of `cards`, with its [whole record](records).
 
 mod beside_events;
@@ -13,6 +13,7 @@ mod events;
 mod records;
 mod resolving;
 mod room;
+mod runs;
 mod short_way;
 
 use types::{
@@ -362,42 +363,16 @@ impl State {
         self.accounts.find(self.accounts.key(account)).expect("a hold or a profile has an account")
     }
 
-    /// As [`execute`](Self::execute), for a command that may be another shard's.
+    /// Appends the answer to a command to `results`.
     #[inline(never)]
-    pub fn execute_if_own(
-        &mut self,
-        command: Command,
-        framed: Framed,
-        now_millis: u64,
-        results: &mut Vec<u8>,
-    ) {
-        // Budgets are the shard's, whatever account their command names.
-        if self.accounts.is_own(command.account) || command.request.kind == Kind::RAISE_BUDGETS {
-            return self.execute_any(&command, framed, now_millis, results);
-        }
-        let refusal =
-            if command.request.is_valid_under(self.rules) { Outcome::MOVED } else { Outcome::INVALID };
-        Answer::undecided(refusal).encode_result(self.position(framed), results);
-    }
-
-    /// Appends the answer to a command for one of the shard's own accounts to `results`.
-    #[inline(always)]
-    pub fn execute(&mut self, command: Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
-        if command.request.is_plain_authorization()
-            && let Some(decided) = self.decide_shortly(&command, &Annotations::default(), framed, now_millis)
-        {
-            return encode_first_answer(decided, results);
-        }
-        // With a copy of its own, the command need not be in memory on the way above.
-        let Command { request: Request { kind, id, account, amount, payload }, account: account_key, key } =
-            command;
-        let request = Request { kind, id, account, amount, payload };
-        self.execute_any(&Command { request, account: account_key, key }, framed, now_millis, results);
-    }
-
-    #[inline(never)]
-    fn execute_any(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
+    pub fn execute(&mut self, command: &Command, framed: Framed, now_millis: u64, results: &mut Vec<u8>) {
         let position = self.position(framed);
+        // Budgets are the shard's, whatever account their command names.
+        if !self.accounts.is_own(command.account) && command.request.kind != Kind::RAISE_BUDGETS {
+            let is_valid = command.request.is_valid_under(self.rules);
+            let refusal = if is_valid { Outcome::MOVED } else { Outcome::INVALID };
+            return Answer::undecided(refusal).encode_result(position, results);
+        }
         match self.decide_any_shortly(command, framed, now_millis) {
             Some(decided) => encode_first_answer(decided, results),
             None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),

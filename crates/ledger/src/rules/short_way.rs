@@ -13,7 +13,7 @@ use crate::idempotency::{Detail, Framed, StoredResponse};
 impl State {
     /// For a valid command without its annotations. Returns the outcome and the balance, or `None` if it has done nothing.
     #[inline(always)]
-    pub(super) fn decide_shortly(
+    fn decide_shortly(
         &mut self,
         command: &Command,
         annotations: &Annotations,
@@ -61,8 +61,8 @@ impl State {
         Some((outcome, balance))
     }
 
-    /// The same for a command that may have annotations, or be of any kind. A plain authorization has had its try.
-    #[inline(never)]
+    /// The same for a command that may have annotations, or be of any kind.
+    #[inline(always)]
     pub(super) fn decide_any_shortly(
         &mut self,
         command: &Command,
@@ -70,7 +70,15 @@ impl State {
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
         let kind = Kind(command.request.kind.0 & !Kind::ANNOTATED);
-        if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) || command.request.is_plain_authorization() {
+        if command.request.is_plain_authorization() {
+            let request = Request { kind: Kind::AUTHORIZE, ..command.request };
+            return self.decide_shortly(
+                &Command { request, ..*command },
+                &Annotations::default(),
+                framed,
+                now_millis,
+            );
+        } else if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) {
             return None;
         }
         let split = command.request.split();
