@@ -4,10 +4,10 @@
 //! hashes all its keys, then takes the misses of all at once, and only then are the commands executed, in order.
 
 use types::cache::Address;
-use types::{AccountId, HashUse, Kind, Request, RequestId, Requests};
+use types::{Kind, Outcome, Request, Requests};
 
 use crate::accounts::Lookups;
-use crate::idempotency::{Framed, IdempotencyTable, RequestKey, Spot};
+use crate::idempotency::{Framed, Ids};
 use crate::region::BATCH;
 use crate::rules::{Command, State};
 
@@ -18,64 +18,25 @@ pub struct Batch {
     commands: Columns,
 }
 
-/// What is known of a batch's commands before they are executed.
+/// One batch of commands.
 pub struct Columns {
-    count: usize,
     pub accounts: Lookups,
-    id_halves: [[u64; BATCH]; 2],
-    id_hashes: [u64; BATCH],
-    /// Those of plain authorizations, and otherwise 0. One more 0 follows the last.
-    amounts: [u64; BATCH + 1],
+    pub ids: Ids,
+    /// Those of plain authorizations, and otherwise 0.
+    pub amounts: [u64; BATCH],
+    /// What runs have decided.
+    pub outcomes: [Outcome; BATCH],
+    pub balances: [i64; BATCH],
     /// How many bytes of the frame are left as each begins.
     bytes_left: [usize; BATCH],
-    spots: [Spot; BATCH],
-    /// The table's, as they were worked out.
-    layout: u64,
 }
 
 impl Columns {
-    #[inline(always)]
-    pub fn count(&self) -> usize {
-        self.count
-    }
-
-    /// `None` unless there is such a command, and it is a plain authorization.
-    #[inline(always)]
-    pub fn amount(&self, index: usize) -> Option<u64> {
-        self.amounts[..BATCH].get(index).copied().filter(|&amount| amount > 0)
-    }
-
-    #[inline(always)]
-    pub fn key(&self, index: usize) -> RequestKey {
-        let id = u128::from(self.id_halves[1][index]) << 64 | u128::from(self.id_halves[0][index]);
-        RequestKey::hashed(AccountId(self.accounts.numbers[index]), RequestId(id), self.id_hashes[index])
-    }
-
-    #[inline(always)]
-    pub fn spot(&self, index: usize) -> Spot {
-        self.spots[index]
-    }
-
-    /// Makes the spots right again, if a command has changed the table's layout.
-    #[inline(always)]
-    pub fn locate_ids_anew(&mut self, table: &IdempotencyTable) {
-        if self.layout != table.layout() {
-            self.locate_ids(table);
-        }
-    }
-
-    #[inline(never)]
-    fn locate_ids(&mut self, table: &IdempotencyTable) {
-        for index in 0..self.count.min(BATCH) {
-            self.spots[index] = table.spot_of(&self.key(index));
-        }
-        self.layout = table.layout();
-    }
-
     /// Takes at `most` so many of the `requests`, and fetches their memory.
     #[inline(never)]
-    fn prepare(&mut self, state: &mut State, requests: &mut Requests, most: usize) {
-        let Self { accounts, id_halves: [low, high], id_hashes, amounts, bytes_left, .. } = self;
+    fn prepare(&mut self, state: &mut State, requests: &mut Requests, most: usize, now_millis: u64) {
+        let Self { accounts, ids, amounts, bytes_left, .. } = self;
+        let [low, high] = &mut ids.halves;
         // Another core may have written the commands, and each says where the next begins, so their misses would not overlap.
         let bytes = &requests.rest()[..requests.rest().len().min(most * Request::HEAD_BYTES)];
         bytes.chunks(64).for_each(|line| Address::of(line).prefetch());
@@ -92,13 +53,10 @@ impl Columns {
             }
             count += 1;
         }
-        (*requests, amounts[count]) = (rest, 0);
-        state.hash_key.hash_columns(HashUse::Table, [&accounts.numbers, low, high], &mut id_hashes[..count]);
+        (*requests, ids.count) = (rest, count);
         state.accounts.look_up(accounts, count);
         state.accounts.fetch_annexes(accounts, count, needs_holds);
-        self.count = count;
-        self.locate_ids(&state.idempotency_table);
-        state.idempotency_table.fetch(&self.spots[..count]);
+        state.idempotency_table.look_up(&state.hash_key, &accounts.numbers, ids, now_millis);
     }
 
     /// The `frame` may lack its beginning.
@@ -106,21 +64,24 @@ impl Columns {
     fn command<'a>(&self, index: usize, frame: &'a [u8]) -> Command<'a> {
         let request = Requests::new(&frame[frame.len() - self.bytes_left[index]..]).next();
         let request = request.expect("it has been decoded before");
-        Command { request, account: self.accounts.key(index), key: self.key(index) }
+        Command {
+            request,
+            account: self.accounts.key(index),
+            key: self.ids.key(request.account.0, index),
+            was_new: self.ids.was_new(index),
+        }
     }
 }
 
 impl Batch {
     pub fn new() -> Box<Self> {
         let commands = Columns {
-            count: 0,
             accounts: Lookups::new(),
-            id_halves: [[0; _]; _],
-            id_hashes: [0; _],
+            ids: Ids::new(),
             amounts: [0; _],
+            outcomes: [Outcome::OK; _],
+            balances: [0; _],
             bytes_left: [0; _],
-            spots: [Spot::NONE; _],
-            layout: 0,
         };
         Box::new(Self { size: BATCH, commands })
     }
@@ -135,14 +96,14 @@ impl Batch {
         results: &mut Vec<u8>,
     ) -> u32 {
         let (Self { size, commands }, frame) = (self, requests.rest());
-        commands.prepare(state, requests, *size);
-        let (count, mut index) = (commands.count, 0);
+        commands.prepare(state, requests, *size, now_millis);
+        let (count, mut index) = (commands.ids.count, 0);
         *size = BATCH.min(*size + count);
         let framed_at = |index: usize| Framed { index: framed.index + index as u32, ..framed };
         // Only a batch that was sent before a split has others.
         let are_own = state.accounts.are_all_own(&commands.accounts, count);
         while index < count {
-            if are_own && state.may_begin_run(commands, index) {
+            if are_own {
                 index = state.decide_run(commands, index, framed_at(index), now_millis, results);
             }
             if index < count {

@@ -215,6 +215,41 @@ pub fn fetch_batch<'a, T, F: Copy + 'a>(
     fields[..count].iter().flatten().for_each(|&&field| _ = std::hint::black_box(field));
 }
 
+/// Some of a batch, by index. They are picked without a branch, which would be mispredicted.
+pub struct Picked {
+    indexes: [u8; BATCH + 1],
+    pub count: usize,
+}
+
+const _: () = assert!(BATCH <= 1 << u8::BITS);
+
+impl Default for Picked {
+    fn default() -> Self {
+        Self { indexes: [0; _], count: 0 }
+    }
+}
+
+impl Picked {
+    #[inline(always)]
+    pub fn push_if(&mut self, is_picked: bool, index: usize) {
+        self.indexes[self.count] = index as u8;
+        self.count += usize::from(is_picked);
+    }
+
+    #[inline(always)]
+    pub fn retain(&mut self, mut is_picked: impl FnMut(usize) -> bool) {
+        for place in 0..std::mem::take(&mut self.count) {
+            let index = self.indexes[place].into();
+            self.push_if(is_picked(index), index);
+        }
+    }
+
+    #[inline(always)]
+    pub fn iter(&self) -> impl Iterator<Item = usize> {
+        self.indexes[..self.count].iter().map(|&index| index.into())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

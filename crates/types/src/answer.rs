@@ -243,7 +243,7 @@ impl Answer<'_> {
     /// `outcome u8 | flags u8 | balance i64 | [slot u64 | place u64] | [length u32 | payload]`.
     ///
     /// The sequencer knows where it `framed` the command, so only a retry's earlier position is spelled out.
-    #[inline]
+    #[inline(always)]
     pub fn encode_result(&self, framed: Position, out: &mut Vec<u8>) {
         let moved = self.position != framed && self.outcome.class() == Class::Decided;
         let mut head = [0; PLAIN_RESULT_BYTES];

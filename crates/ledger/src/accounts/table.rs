@@ -21,7 +21,7 @@ use zerocopy::FromZeros;
 
 use super::Account;
 use super::directory::Directory;
-use crate::region::{BATCH, Region};
+use crate::region::{BATCH, Picked, Region};
 use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
 
@@ -361,40 +361,5 @@ impl IndexMut<Row> for Table {
     #[inline(always)]
     fn index_mut(&mut self, row: Row) -> &mut Account {
         &mut self.groups[row.group()].rows[row.place().wrapping_sub(1)]
-    }
-}
-
-/// Some of a batch, by index. They are picked without a branch, which would be mispredicted.
-struct Picked {
-    indexes: [u8; BATCH + 1],
-    count: usize,
-}
-
-const _: () = assert!(BATCH <= 1 << u8::BITS);
-
-impl Default for Picked {
-    fn default() -> Self {
-        Self { indexes: [0; _], count: 0 }
-    }
-}
-
-impl Picked {
-    #[inline(always)]
-    fn push_if(&mut self, is_picked: bool, index: usize) {
-        self.indexes[self.count] = index as u8;
-        self.count += usize::from(is_picked);
-    }
-
-    #[inline(always)]
-    fn retain(&mut self, mut is_picked: impl FnMut(usize) -> bool) {
-        for place in 0..std::mem::take(&mut self.count) {
-            let index = self.indexes[place].into();
-            self.push_if(is_picked(index), index);
-        }
-    }
-
-    #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = usize> {
-        self.indexes[..self.count].iter().map(|&index| index.into())
     }
 }

@@ -39,7 +39,7 @@ const BUCKETS_IN_AVERAGE: usize = 3;
 pub struct RequestKey {
     pub account: AccountId,
     pub id: RequestId,
-    hash: KeyHash,
+    pub(super) hash: KeyHash,
 }
 
 impl RequestKey {
@@ -301,23 +301,48 @@ impl Buckets {
         self.pool.layout()
     }
 
-    /// Adds a key that is surely new, unless that would change the layout. There must be space, and it is yet to be
-    /// [counted](Self::count_inserted).
+    /// False if the key with this spot has a table, and surely is not in it.
     #[inline(always)]
-    pub fn insert_if_new(&mut self, Spot { place, line }: Spot, key: &RequestKey, block: Block) -> bool {
-        if let Some(Some((_, table))) = self.tables.get_mut(place)
-            && let Some(home) = self.pool.home_for_new(table, line, key.hash)
-            && !table.is_full()
-        {
-            let line = self.pool.insert(table, home, key.hash, block);
+    pub fn may_have(&self, Spot { place, line }: Spot, hash: KeyHash) -> bool {
+        let Some(Some((_, table))) = self.tables.get(place) else { return true };
+        self.pool.may_lead_to(table, line, hash)
+    }
+
+    /// Shows `visit` each block that may have that key. Returns whether it has a table, and there was none.
+    pub fn visit(&self, spot: Spot, hash: KeyHash, mut visit: impl FnMut(Block)) -> bool {
+        let Some(Some((_, table))) = self.tables.get(spot.place) else { return false };
+        let mut is_absent = true;
+        self.pool.visit(table, hash, |block| {
+            is_absent = false;
+            visit(block);
+        });
+        is_absent
+    }
+
+    /// Adds the keys with these `hashes`, whose buckets have tables. There must be space.
+    #[inline(never)]
+    pub fn insert_run(&mut self, spots: &[Spot], hashes: &[u64], blocks: &[Block]) {
+        self.count_inserted(spots.len());
+        let mut keys = spots
+            .iter()
+            .zip(hashes)
+            .zip(blocks)
+            .map(|((&spot, &hash), &block)| (spot, KeyHash::of(hash), block));
+        for (Spot { place, line }, hash, block) in keys.by_ref() {
+            let (_, table) = self.tables[place].as_mut().expect("a bucket's place has its table");
+            if table.is_full() {
+                // It gets another level, and the other spots may be wrong.
+                self.insert_at(place, None, hash, block);
+                break;
+            }
+            let line = self.pool.insert(table, self.pool.home_in(line), hash, block);
             self.inserted.save(|| Spot { place, line });
-            return true;
         }
-        false
+        keys.for_each(|(spot, hash, block)| self.insert_at(spot.place, None, hash, block));
     }
 
     #[inline(always)]
-    pub fn count_inserted(&mut self, ids: usize) {
+    fn count_inserted(&mut self, ids: usize) {
         self.totals.ids += ids;
         self.ids_since_opening += ids;
     }
@@ -326,10 +351,7 @@ impl Buckets {
     #[inline(always)]
     pub fn vacancy_for_new(&self, key: &RequestKey) -> Option<Vacancy> {
         let (place, table) = self.table_of(key).filter(|_| self.has_space_for(ID_BYTES))?;
-        Some(Vacancy {
-            place,
-            home: self.pool.home_for_new(table, self.pool.line_of(table, key.hash), key.hash)?,
-        })
+        Some(Vacancy { place, home: self.pool.home_for_new(table, key.hash)? })
     }
 
     /// Every block that may have a stored response with this key, once.
@@ -371,10 +393,10 @@ impl Buckets {
         self.used_bytes() + bytes <= self.budget
     }
 
-    /// For those whose buckets have tables.
+    /// How many more it takes whose buckets have tables.
     #[inline(always)]
-    pub fn has_space_for_ids(&self, ids: usize) -> bool {
-        self.has_space_for(charge(ids, 0))
+    pub fn space_for_ids(&self) -> usize {
+        self.budget.saturating_sub(self.used_bytes()) / ID_BYTES
     }
 
     /// There must be space for the key.

@@ -12,13 +12,13 @@
 
 mod buckets;
 mod chains;
-mod filing;
 mod holes;
 mod late;
 mod page;
 mod pages;
 mod residue;
 mod room;
+mod runs;
 mod stored_response;
 mod streams;
 mod tables;
@@ -26,14 +26,16 @@ mod tables;
 use types::planted::Bug;
 use types::{HashKey, Kind, Malformed, Outcome, Settings};
 
+pub use buckets::RequestKey;
 use buckets::{Buckets, Vacancy};
-pub use buckets::{RequestKey, Spot};
 pub use chains::Note;
 use holes::Holes;
 pub use pages::PageSpan;
 use pages::Pages;
 pub use residue::{page_from, residue_of};
 use room::Gauge;
+pub use runs::Ids;
+use runs::Lately;
 pub use stored_response::{Detail, Framed, Origin, StoredEvent, StoredResponse};
 use streams::Stream;
 pub use streams::Streams;
@@ -67,8 +69,9 @@ pub struct IdempotencyTable {
     pub wall_millis: Option<u64>,
     /// How often it had no space for an ID, or none for that sender's. This is no part of the state, and is never undone.
     pub refusals: u64,
-    /// Nor is this.
+    /// Nor are these.
     gauge: Gauge,
+    lately: Lately,
 }
 
 /// What the pages and the buckets get of `budget`.
@@ -94,6 +97,7 @@ impl IdempotencyTable {
             wall_millis: None,
             refusals: 0,
             gauge: Gauge::default(),
+            lately: Lately::NONE,
         })
     }
 
@@ -115,6 +119,7 @@ impl IdempotencyTable {
             wall_millis: _,
             refusals: _,
             gauge: _,
+            lately: _,
         } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);
@@ -255,6 +260,7 @@ impl IdempotencyTable {
             return;
         }
         self.gauge.count_ids(1);
+        self.lately.add(key.hash);
         let block = self.pages.append(stream, stored_response);
         self.buckets.insert(vacancy, key, block);
     }

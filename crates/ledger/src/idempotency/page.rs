@@ -3,7 +3,7 @@
 //! The index names only the *block* of the page in which a stored response begins, which takes fewer bits than its offset. The first
 //! in each block has its place in the log, so that reading can begin there.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use types::{Malformed, Outcome, Reader, RequestId, Slot};
 
@@ -50,6 +50,27 @@ impl PageWriter {
         let out = &mut page[self.length..][..StoredResponse::space_for(stored_response.kind)];
         let length = stored_response.encode_with_place(has_place, self.origin, out);
         self.pass(stored_response.framed, length);
+    }
+
+    /// Appends the `response` for each of these `indexes`, as far as they begin in the block of the last, which they follow in its
+    /// frame. Returns the next index.
+    #[inline(always)]
+    pub fn fill_block(
+        &mut self,
+        indexes: Range<usize>,
+        response: impl Fn(usize) -> StoredResponse,
+        page: &mut [u8],
+    ) -> usize {
+        let (Self { origin, mut length, block_end, .. }, mut index) = (*self, indexes.start);
+        while index < indexes.end && length < block_end {
+            let stored_response = response(index);
+            let out = &mut page[length..][..StoredResponse::space_for(stored_response.kind)];
+            length = length.wrapping_add(stored_response.encode_with_place(false, origin, out));
+            index += 1;
+        }
+        self.next.index += (index - indexes.start) as u32;
+        self.length = length;
+        index
     }
 
     /// Goes on behind a stored response that is there already.

@@ -11,14 +11,14 @@ use std::num::Wrapping;
 use std::ops::Range;
 
 use types::cache::Address;
-use types::{AccountId, Budgets, Digest, Kind, Malformed, RequestId};
+use types::{AccountId, Budgets, Digest, Malformed, RequestId};
 
 use super::holes::Spans;
 use super::page::{BLOCK_BYTES, HEADER_BYTES, PageReader, PageWriter};
 use super::stored_response::{Origin, StoredResponse};
 use super::streams::Stream;
 use crate::image::{STEP_BYTES, Sum};
-use crate::region::Region;
+use crate::region::{BATCH, Region};
 use crate::self_check::{Checked, Crc};
 use crate::undo::{Array, Map, Saved, UndoStep, Value};
 use crate::{Damage, Memory, OutOfMemory, Part, PartKey};
@@ -215,8 +215,7 @@ impl Pages {
     /// If there is no space for `count` stored responses that each need this `space`: the time of the newest ID that must be
     /// forgotten to make some.
     pub fn obstacle(&self, stream: Stream, count: usize, space: usize) -> Option<u64> {
-        let left = self.filling[usize::from(stream.0)]
-            .map_or(0, |place| self.page_bytes - self.pages[place].writer.length);
+        let left = self.space_in(stream);
         let new_pages = count.saturating_sub(left / space).div_ceil((self.page_bytes - HEADER_BYTES) / space);
         (self.live.len() + new_pages > self.page_count)
             .then(|| self.full.keys().next().expect("there are two more pages than streams").0)
@@ -275,17 +274,44 @@ impl Pages {
         let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
         let block = block_at(start, &page.writer);
         page.note_id(stream, stored_response.id);
-        append_to(&mut page.writer, bytes, starts, stored_response);
+        note_start(&page.writer, starts);
+        Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES).prefetch();
+        page.writer.append(stored_response, bytes);
         block
     }
 
-    /// For the last page of the timely IDs, if there is one.
+    /// How many bytes the stream's last page has left.
     #[inline(always)]
-    pub fn timely_appender(&mut self) -> Option<Appender<'_>> {
-        let place = self.filling[usize::from(Stream::TIMELY.0)]?;
+    pub fn space_in(&self, stream: Stream) -> usize {
+        self.filling[usize::from(stream.0)]
+            .map_or(0, |place| self.page_bytes - self.pages[place].writer.length)
+    }
+
+    /// Appends the `response` for each index of a `run` of commands that follow each other, and sets their `blocks`. Their IDs are
+    /// timely, and the last page has the space.
+    #[inline(never)]
+    pub fn append_run(
+        &mut self,
+        run: Range<usize>,
+        response: impl Fn(usize) -> StoredResponse,
+        blocks: &mut [Block; BATCH],
+    ) {
+        let place = self.filling[usize::from(Stream::TIMELY.0)].expect("there is a page");
         let (page, start) = (self.pages.edit(place), place * self.place_bytes);
         let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
-        Some(Appender { writer: page.writer, newest_millis: page.newest_millis, page, start, bytes, starts })
+        let (mut index, end) = (run.start, run.end.min(BATCH));
+        page.newest_millis =
+            (index..end).fold(page.newest_millis, |newest, it| newest.max(response(it).id.millis()));
+        while index < end {
+            let block = block_at(start, &page.writer);
+            note_start(&page.writer, starts);
+            let ahead = Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES);
+            (0..BLOCK_BYTES / 64).for_each(|line| ahead.lines_on(line).prefetch());
+            page.writer.append(&response(index), bytes);
+            let next = page.writer.fill_block(index + 1..end, &response, bytes);
+            blocks[index..next].fill(block);
+            index = next;
+        }
     }
 
     /// Extends the CRCs of the pages that are being filled.
@@ -346,13 +372,22 @@ impl Pages {
         (offset >> self.place_bytes.ilog2(), offset & (self.place_bytes - 1))
     }
 
+    /// Asks for all that reading the block takes.
+    pub fn prefetch(&self, block: Block) {
+        let ((place, start), bytes) = (self.locate(block), &*self.bytes);
+        let page = &bytes[place * self.place_bytes..];
+        Address::of(&page[self.page_bytes + start / BLOCK_BYTES]).prefetch();
+        Address::of(&self.pages[place].writer).prefetch();
+        (0..=BLOCK_BYTES / 64).for_each(|line| Address::of(&page[start]).lines_on(line).prefetch());
+    }
+
     /// The stored responses in these blocks that have this account and ID, in an order that all replicas share.
     pub fn find(&self, mut blocks: Vec<Block>, account: AccountId, id: RequestId) -> Vec<StoredResponse> {
         let mut found = Vec::new();
+        blocks.iter().for_each(|&block| self.prefetch(block));
         blocks.sort_by_key(|&block| self.pages[self.locate(block).0].number);
         for (place, start) in blocks.into_iter().map(|block| self.locate(block)) {
             let block = &self.page(place)[start..];
-            (0..=BLOCK_BYTES / 64).for_each(|line| Address::of(block).lines_on(line).prefetch());
             let first = self.bytes[place * self.place_bytes + self.page_bytes + start / BLOCK_BYTES];
             let mut reader = PageReader::within(self.pages[place].writer.origin, &block[first.into()..]);
             while reader.rest().len() > block.len().saturating_sub(BLOCK_BYTES) {
@@ -505,46 +540,6 @@ impl Pages {
         page.crc.extend_to(bytes);
         Ok(Wrapping(digest.0))
     }
-}
-
-/// Appends many stored responses to one page. It works on copies, which can stay in registers, until it is [finished](Self::finish).
-pub struct Appender<'a> {
-    writer: PageWriter,
-    newest_millis: u64,
-    page: &'a mut Page,
-    start: usize,
-    bytes: &'a mut [u8],
-    starts: &'a mut [u8],
-}
-
-impl Appender<'_> {
-    #[inline(always)]
-    pub fn has_space_for(&self, kind: Kind) -> bool {
-        self.bytes.get(self.writer.length..).is_some_and(|rest| rest.len() >= StoredResponse::space_for(kind))
-    }
-
-    #[inline(always)]
-    pub fn next_block(&self) -> Block {
-        block_at(self.start, &self.writer)
-    }
-
-    #[inline(always)]
-    pub fn append(&mut self, stored_response: &StoredResponse) {
-        self.newest_millis = self.newest_millis.max(stored_response.id.millis());
-        append_to(&mut self.writer, self.bytes, self.starts, stored_response);
-    }
-
-    #[inline(always)]
-    pub fn finish(self) {
-        (self.page.writer, self.page.newest_millis) = (self.writer, self.newest_millis);
-    }
-}
-
-#[inline(always)]
-fn append_to(writer: &mut PageWriter, bytes: &mut [u8], starts: &mut [u8], stored_response: &StoredResponse) {
-    note_start(writer, starts);
-    Address::of(&bytes[writer.length..]).lines_on(PREFETCH_LINES).prefetch();
-    writer.append(stored_response, bytes);
 }
 
 /// That of the writer's next stored response, in a page at `page_start`.

@@ -54,7 +54,7 @@ impl Line {
     #[inline(always)]
     fn may_lead_to(&self, hash: KeyHash, mask: i16) -> bool {
         let agreeing = self.agreeing(0, hash.tag(), mask) | self.agreeing(LINE_CELLS - 8, hash.tag(), mask);
-        agreeing.any() || self.passed & hash.passing_bit() != 0
+        agreeing.any() | (self.passed & hash.passing_bit() != 0)
     }
 
     /// For eight cells from the `first`.
@@ -262,33 +262,34 @@ impl Tables {
         std::hint::black_box(lines.filter_map(|line| all.get(line)).fold(0, |sum, line| sum ^ line.taken));
     }
 
-    /// The key's home, which is in this `line`, unless the table may have the key.
+    /// False if the table surely lacks the key, whose home is in this `line`.
     #[inline(always)]
-    pub fn home_for_new(&self, table: &Table, line: usize, hash: KeyHash) -> Option<Home> {
-        let home = Home { line, cell: self.lines[line].taken.into() };
-        let mut may_have = self.may_be_in(&table.newest, home.line, hash);
+    pub fn may_lead_to(&self, table: &Table, line: usize, hash: KeyHash) -> bool {
+        let mut may_have = self.lines[line].may_lead_to(hash, self.tag_mask);
         for level in &table.full {
-            may_have |= self.may_be_in(level, level.home(hash), hash);
+            may_have |= self.lines[level.home(hash)].may_lead_to(hash, self.tag_mask);
         }
-        (!may_have).then_some(home)
+        may_have
+    }
+
+    /// The key's home in the newest level, unless the table may have the key.
+    #[inline(always)]
+    pub fn home_for_new(&self, table: &Table, hash: KeyHash) -> Option<Home> {
+        let (home, mut has_match) = (self.home(table, hash), false);
+        if self.may_lead_to(table, home.line, hash) {
+            self.visit(table, hash, |_| has_match = true);
+        }
+        (!has_match).then_some(home)
     }
 
     #[inline(always)]
     pub fn home(&self, table: &Table, hash: KeyHash) -> Home {
-        let line = table.newest.home(hash);
-        Home { line, cell: self.lines[line].taken.into() }
+        self.home_in(table.newest.home(hash))
     }
 
     #[inline(always)]
-    fn may_be_in(&self, level: &Level, home: usize, hash: KeyHash) -> bool {
-        self.lines[home].may_lead_to(hash, self.tag_mask) && self.has_match(level, hash)
-    }
-
-    #[cold]
-    fn has_match(&self, level: &Level, hash: KeyHash) -> bool {
-        let mut has_match = false;
-        self.visit_level(level, hash, |_| has_match = true);
-        has_match
+    pub fn home_in(&self, line: usize) -> Home {
+        Home { line, cell: self.lines[line].taken.into() }
     }
 
     /// Shows `visit` each block that may have the key.

@@ -50,25 +50,26 @@ impl<'a> LiveAccount<'a> {
         expired: impl FnMut(Expiry),
     ) -> Self {
         let (is_card_blocked, author) = (false, Author::UNKNOWN);
-        if Self::may_be_behind(account, annexes, now_millis) {
+        let may_have_expired = annexes.may_have_expired(now_millis) && account.annex.is_some();
+        if may_have_expired || annexes.controls(account).day_ends_millis <= now_millis {
             LiveAccount { account, annexes, now_millis, annex_budget, is_card_blocked, author }
                 .catch_up(expired);
         }
         Self { account, annexes, now_millis, annex_budget, is_card_blocked, author }
     }
 
-    /// The same, unless time may have something to do to it first. It has no memory for a new hold or control.
+    /// For an account without holds and controls, to which time does nothing. It has no memory for any.
     #[inline(always)]
-    pub fn if_current(account: &'a mut Account, annexes: &'a mut Annexes, now_millis: u64) -> Option<Self> {
-        let (annex_budget, is_card_blocked, author) = (0, false, Author::UNKNOWN);
-        let is_current = !Self::may_be_behind(account, annexes, now_millis);
-        is_current.then_some(Self { account, annexes, now_millis, annex_budget, is_card_blocked, author })
-    }
-
-    #[inline(always)]
-    fn may_be_behind(account: &Account, annexes: &Annexes, now_millis: u64) -> bool {
-        (annexes.may_have_expired(now_millis) && account.annex.is_some())
-            || annexes.controls(account).day_ends_millis <= now_millis
+    pub fn of_bare(account: &'a mut Account, annexes: &'a mut Annexes, now_millis: u64) -> Self {
+        assert!(account.annex.is_none(), "the account is bare");
+        Self {
+            account,
+            annexes,
+            now_millis,
+            annex_budget: 0,
+            is_card_blocked: false,
+            author: Author::UNKNOWN,
+        }
     }
 
     #[cold]

@@ -48,6 +48,8 @@ pub struct Command<'a> {
     pub request: Request<'a>,
     pub account: AccountKey,
     pub key: RequestKey,
+    /// Only a hint, which differs between replicas. See [`Ids::was_new`](crate::idempotency::Ids::was_new).
+    pub was_new: bool,
 }
 
 /// A valid request that must be applied at most once.
@@ -372,6 +374,9 @@ impl State {
             let is_valid = command.request.is_valid_under(self.rules);
             let refusal = if is_valid { Outcome::MOVED } else { Outcome::INVALID };
             return Answer::undecided(refusal).encode_result(position, results);
+        }
+        if let Some(first) = self.repeated_authorization(command) {
+            return self.answer(&first).encode_result(position, results);
         }
         match self.decide_any_shortly(command, framed, now_millis) {
             Some(decided) => encode_first_answer(decided, results),

@@ -11,6 +11,19 @@ use crate::annex::Day;
 use crate::idempotency::{Detail, Framed, StoredResponse};
 
 impl State {
+    /// The first answer, if this is a retry of a plain authorization, and nothing else has had its ID.
+    #[inline(always)]
+    pub(super) fn repeated_authorization(&self, command: &Command) -> Option<StoredResponse> {
+        let Command { request, key, was_new, .. } = command;
+        if *was_new || !request.is_plain_authorization() || !self.admits_new(request.id) {
+            return None;
+        }
+        match self.idempotency_table.recall(key).ok()?[..] {
+            [first] if (first.kind, first.terms) == (request.kind, request.amount) => Some(first),
+            _ => None,
+        }
+    }
+
     /// For a valid command without its annotations. Returns the outcome and the balance, or `None` if it has done nothing.
     #[inline(always)]
     fn decide_shortly(
