@@ -18,6 +18,7 @@ mod purchases;
 mod resharding;
 mod residues;
 mod resolutions;
+mod runs;
 mod sizes;
 mod snapshots;
 mod splits;
