@@ -64,7 +64,7 @@ pub struct Applied {
 impl Loan {
     /// Entries of this size take about a third of a slot. Smaller ones fit between the core thread's duties, and lending them
     /// costs more than it saves (journal/decisions/core-thread.md).
-    pub const WORTHWHILE_BYTES: usize = 60 * 1024;
+    pub const WORTHWHILE_BYTES: usize = 16 * 1024;
 
     /// The ledger, as yet without the entries.
     pub fn ledger(&self) -> &Ledger {
