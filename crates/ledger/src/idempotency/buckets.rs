@@ -285,17 +285,14 @@ impl Buckets {
         self.tables[place].as_ref().map(|(_, table)| (place, table))
     }
 
+    /// It prefetches what a search reads.
     #[inline(always)]
     pub fn spot_of(&self, key: &RequestKey) -> Spot {
         self.table_of(key)
             .map_or(Spot::NONE, |(place, table)| Spot { place, line: self.pool.line_of(table, key.hash) })
     }
 
-    #[inline(always)]
-    pub fn fetch(&self, spots: &[Spot]) {
-        self.pool.fetch(spots.iter().map(|spot| spot.line));
-    }
-
+    /// A number that changes whenever a key may have got another [`Spot`].
     #[inline(always)]
     pub fn layout(&self) -> u64 {
         self.pool.layout()
@@ -418,9 +415,7 @@ impl Buckets {
         hash_key.hash_columns(HashUse::Table, words.each_ref().map(|column| &column[..]), &mut hashes);
         let keys = (batch.iter().zip(&hashes))
             .map(|(&(account, id, block), &hash)| (RequestKey::hashed(account, id, hash), block));
-        let mut spots = [Spot::NONE; BATCH];
-        spots.iter_mut().zip(keys.clone()).for_each(|(spot, (key, _))| *spot = self.spot_of(&key));
-        self.fetch(&spots);
+        keys.clone().for_each(|(key, _)| _ = self.spot_of(&key));
         for (key, block) in keys {
             let vacancy = |(place, table)| Vacancy { place, home: self.pool.home(table, key.hash) };
             self.insert(self.table_of(&key).map(vacancy), &key, block);

@@ -61,15 +61,20 @@ pub struct EventReservation {
 
 impl IdempotencyTable {
     pub fn chain(&self, hash_key: &HashKey, first: &RequestKey) -> Chain {
-        let mut chain = Chain { entries: Vec::new(), end: *first };
+        self.chain_from(hash_key, first, self.all_under(first))
+    }
+
+    /// The same, where the `entries` under its first key are known.
+    pub fn chain_from(&self, hash_key: &HashKey, first: &RequestKey, entries: Vec<StoredResponse>) -> Chain {
+        let is_full =
+            |link: &[StoredResponse]| link.iter().filter(|it| it.is_chained()).count() >= IN_ONE_LINK;
+        let (mut chain, mut start) = (Chain { entries, end: *first }, 0);
         for link in 1.. {
-            let entries = self.all_under(&chain.end);
-            let is_full = entries.iter().filter(|stored| stored.is_chained()).count() >= IN_ONE_LINK;
-            chain.entries.extend(entries);
-            if !is_full {
+            if !is_full(&chain.entries[start..]) {
                 break;
             }
-            chain.end = key_of_link(hash_key, first, link);
+            (chain.end, start) = (key_of_link(hash_key, first, link), chain.entries.len());
+            chain.entries.extend(self.all_under(&chain.end));
         }
         chain
     }

@@ -31,7 +31,7 @@ use buckets::{Buckets, Vacancy};
 pub use chains::Note;
 use holes::Holes;
 pub use pages::PageSpan;
-use pages::Pages;
+use pages::{Block, Pages};
 pub use residue::{page_from, residue_of};
 use room::Gauge;
 pub use runs::Ids;
@@ -72,6 +72,7 @@ pub struct IdempotencyTable {
     /// Nor are these.
     gauge: Gauge,
     lately: Lately,
+    run_blocks: [Block; BATCH],
 }
 
 /// What the pages and the buckets get of `budget`.
@@ -98,6 +99,7 @@ impl IdempotencyTable {
             refusals: 0,
             gauge: Gauge::default(),
             lately: Lately::NONE,
+            run_blocks: [Block(0); _],
         })
     }
 
@@ -120,6 +122,7 @@ impl IdempotencyTable {
             refusals: _,
             gauge: _,
             lately: _,
+            run_blocks: _,
         } = self;
         pages.undo_step(undo_step);
         buckets.undo_step(undo_step);

@@ -58,7 +58,7 @@ impl PageWriter {
     pub fn fill_block(
         &mut self,
         indexes: Range<usize>,
-        response: impl Fn(usize) -> StoredResponse,
+        mut response: impl FnMut(usize) -> StoredResponse,
         page: &mut [u8],
     ) -> usize {
         let (Self { origin, mut length, block_end, .. }, mut index) = (*self, indexes.start);

@@ -300,18 +300,21 @@ impl Pages {
         let (page, start) = (self.pages.edit(place), place * self.place_bytes);
         let (bytes, starts) = self.bytes[start..].split_at_mut(self.page_bytes);
         let (mut index, end) = (run.start, run.end.min(BATCH));
-        page.newest_millis =
-            (index..end).fold(page.newest_millis, |newest, it| newest.max(response(it).id.millis()));
+        let mut newest_millis = page.newest_millis;
         while index < end {
             let block = block_at(start, &page.writer);
             note_start(&page.writer, starts);
             let ahead = Address::of(&bytes[page.writer.length..]).lines_on(PREFETCH_LINES);
             (0..BLOCK_BYTES / 64).for_each(|line| ahead.lines_on(line).prefetch());
-            page.writer.append(&response(index), bytes);
-            let next = page.writer.fill_block(index + 1..end, &response, bytes);
-            blocks[index..next].fill(block);
-            index = next;
+            let mut take = |index: usize| {
+                let response = response(index);
+                (blocks[index], newest_millis) = (block, newest_millis.max(response.id.millis()));
+                response
+            };
+            page.writer.append(&take(index), bytes);
+            index = page.writer.fill_block(index + 1..end, take, bytes);
         }
+        page.newest_millis = newest_millis;
     }
 
     /// Extends the CRCs of the pages that are being filled.
@@ -383,11 +386,11 @@ impl Pages {
 
     /// The stored responses in these blocks that have this account and ID, in an order that all replicas share.
     pub fn find(&self, mut blocks: Vec<Block>, account: AccountId, id: RequestId) -> Vec<StoredResponse> {
-        let mut found = Vec::new();
-        blocks.iter().for_each(|&block| self.prefetch(block));
+        let mut found = Vec::with_capacity(blocks.len());
         blocks.sort_by_key(|&block| self.pages[self.locate(block).0].number);
         for (place, start) in blocks.into_iter().map(|block| self.locate(block)) {
             let block = &self.page(place)[start..];
+            (0..=BLOCK_BYTES / 64).for_each(|line| Address::of(block).lines_on(line).prefetch());
             let first = self.bytes[place * self.place_bytes + self.page_bytes + start / BLOCK_BYTES];
             let mut reader = PageReader::within(self.pages[place].writer.origin, &block[first.into()..]);
             while reader.rest().len() > block.len().saturating_sub(BLOCK_BYTES) {

@@ -9,7 +9,6 @@ use std::ops::Range;
 use types::{AccountId, HashKey, HashUse, Kind, Outcome, RequestId};
 
 use super::buckets::Spot;
-use super::pages::Block;
 use super::streams::Stream;
 use super::tables::KeyHash;
 use super::{Framed, IdempotencyTable, RequestKey, StoredResponse};
@@ -92,7 +91,6 @@ impl IdempotencyTable {
             ids.spots[index] = self.buckets.spot_of(&key);
             ids.are_new[index] = usual.contains(&key.id.millis());
         }
-        self.buckets.fetch(&ids.spots[..count]);
         let mut doubtful = Picked::default();
         for index in 0..count {
             doubtful.push_if(self.buckets.may_have(ids.spots[index], ids.hash(index)), index);
@@ -141,7 +139,7 @@ impl IdempotencyTable {
         if run.is_empty() {
             return;
         }
-        let (first, mut blocks) = (run.start, [Block(0); BATCH]);
+        let (first, blocks) = (run.start, &mut self.run_blocks);
         let response = |index: usize| {
             let RequestKey { account, id, .. } = ids.key(accounts[index], index);
             let outcome = select_unpredictable(
@@ -154,7 +152,7 @@ impl IdempotencyTable {
             let (kind, terms, balance) = (Kind::AUTHORIZE, amounts[index], balances[index]);
             StoredResponse { account, id, kind, terms, outcome, balance, framed, detail: None }
         };
-        self.pages.append_run(run.clone(), response, &mut blocks);
+        self.pages.append_run(run.clone(), response, blocks);
         self.buckets.insert_run(&ids.spots[run.clone()], &ids.hashes[run.clone()], &blocks[run.clone()]);
         self.gauge.count_ids(run.len());
     }

@@ -246,20 +246,15 @@ impl Tables {
         self.layout
     }
 
-    /// The line that the key tries first. It prefetches what else a search reads.
+    /// The line that the key tries first. It prefetches all that a search is likely to read.
     #[inline(always)]
     pub fn line_of(&self, table: &Table, hash: KeyHash) -> usize {
+        let (line, first) = (table.newest.home(hash), Address::of(&*self.lines));
+        first.lines_on(line).prefetch();
         for level in &table.full {
-            Address::of(&*self.lines).lines_on(level.home(hash)).prefetch();
+            first.lines_on(level.home(hash)).prefetch();
         }
-        table.newest.home(hash)
-    }
-
-    /// Reads each of these lines that there is. A processor may drop a prefetch when it has many under way, but not a read.
-    #[inline(always)]
-    pub fn fetch(&self, lines: impl Iterator<Item = usize>) {
-        let all = &*self.lines;
-        std::hint::black_box(lines.filter_map(|line| all.get(line)).fold(0, |sum, line| sum ^ line.taken));
+        line
     }
 
     /// False if the table surely lacks the key, whose home is in this `line`.

@@ -49,14 +49,17 @@ impl State {
         Ok(())
     }
 
-    /// The same for the request's own ID, under which `recalled` was found. That spares the cheapest floods a search.
+    /// The same for the request's own ID, under which `recalled` was found. That spares the reversal of a plain payment, and the cheapest floods, a search.
     pub(super) fn afford_own_record(
         &mut self,
         valid: &Valid,
         recalled: &[StoredResponse],
     ) -> Result<(), Outcome> {
         let request = &valid.command.request;
-        if request.cost() < COST_OF_A_SHORT_RECORD && recalled.iter().any(StoredResponse::is_chained) {
+        let is_chained = recalled.iter().any(StoredResponse::is_chained);
+        if !is_chained && self.accounts.annexes().copy_length(request.account, request.id).is_none() {
+            return Ok(());
+        } else if is_chained && request.cost() < COST_OF_A_SHORT_RECORD {
             self.spent_unless_empty(valid)?;
         }
         self.afford_record(valid, request.id)

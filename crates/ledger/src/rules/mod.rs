@@ -375,6 +375,7 @@ impl State {
             let refusal = if is_valid { Outcome::MOVED } else { Outcome::INVALID };
             return Answer::undecided(refusal).encode_result(position, results);
         }
+        self.payload.clear();
         if let Some(first) = self.repeated_authorization(command) {
             return self.answer(&first).encode_result(position, results);
         }
@@ -386,7 +387,6 @@ impl State {
 
     #[inline(never)]
     fn execute_in_full(&mut self, command: &Command, framed: Framed, now_millis: u64) -> Answer<'_> {
-        self.payload.clear();
         let position = self.position(framed);
         let carried_out = Answer { outcome: Outcome::OK, position, balance: 0, payload: &[] };
         if !command.request.is_valid_under(self.rules) {
@@ -574,7 +574,7 @@ impl State {
         let mut all = Vec::new();
         if !recalled.is_empty() {
             self.afford_own_record(valid, &recalled)?;
-            all = self.idempotency_table.chain(&self.hash_key, key).entries;
+            all = self.idempotency_table.chain_from(&self.hash_key, key, recalled).entries;
         }
         let mut earlier = Earlier::stored(&all);
         earlier.is_reversed |= self.rules >= RulesVersion::RELEASE_0_5

@@ -1,4 +1,4 @@
-//! Plain authorizations are decided in runs. With empty annotations, the same ones are decided one by one, and must leave the same.
+//! Plain authorizations are decided in runs. With a category, the same ones are decided one by one, and must leave the same.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use clockwork_ledger::{PartKey, Stats};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Instruction, Kind, RequestId, Settings};
+use types::{Annotations, Instruction, Kind, RequestId, Settings};
 
 use crate::support::{Ask, Shard};
 
@@ -53,6 +53,12 @@ impl Traffic {
     }
 }
 
+fn with_category(ask: &Ask) -> Ask {
+    let annotations =
+        Annotations { category: (ask.kind == Kind::AUTHORIZE).then_some(5411), ..Annotations::default() };
+    ask.request().annotate(&annotations, &mut Vec::new()).into()
+}
+
 /// All of the last snapshot that does not depend on the commands' bytes.
 fn stored(shard: &Shard) -> impl PartialEq + std::fmt::Debug + use<> {
     let pages = shard.parts.iter().filter(|(key, _)| matches!(key, PartKey::IdempotencyTable(_)));
@@ -76,10 +82,7 @@ fn runs_leave_what_single_commands_leave_through_forgetting_undoing_and_snapshot
         for step in 0..300 {
             let count = if step % 16 < 13 { 150 } else { 700 };
             let asks = Vec::from_iter((0..count).map(|_| traffic.next(in_runs.now_millis)));
-            let annotate =
-                |ask: &Ask| if ask.kind == Kind::AUTHORIZE { ask.annotated(0, false) } else { ask.clone() };
-            let annotated = Vec::from_iter(asks.iter().map(annotate));
-            assert!(annotated.iter().all(|ask| !ask.request().is_plain_authorization()));
+            let annotated = Vec::from_iter(asks.iter().map(with_category));
             if step % 7 == 0 {
                 let last = in_runs.ledger.applied();
                 in_runs.apply_speculatively(&in_runs.entry_after(last, &[&asks[count / 2..]]));
