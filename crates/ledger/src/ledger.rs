@@ -28,8 +28,8 @@ use crate::{Calendar, Damage, Image, Memory, OutOfMemory, PartKey, SnapshotStep}
 const INTERVAL_BYTES_PER_ACCOUNT: u64 = 96;
 const SHORTEST_INTERVAL_BYTES: u64 = 32 << 20;
 
-/// That of an answer with no payload, and no position but its own.
-const USUAL_RESULT_BYTES: usize = 10;
+/// That of an answer with no payload and no position but its own, and a little for the few retries among them.
+const USUAL_RESULT_BYTES: usize = 11;
 
 /// How big a ledger is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

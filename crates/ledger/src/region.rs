@@ -215,9 +215,9 @@ pub fn fetch_batch<'a, T, F: Copy + 'a>(
     fields[..count].iter().flatten().for_each(|&&field| _ = std::hint::black_box(field));
 }
 
-/// Some of a batch, by index. They are picked without a branch, which would be mispredicted.
+/// Some of a batch, by index. They are picked without a branch, which would be mispredicted, or a check of bounds. None is shown twice.
 pub struct Picked {
-    indexes: [u8; BATCH + 1],
+    indexes: [u8; BATCH],
     pub count: usize,
 }
 
@@ -232,21 +232,21 @@ impl Default for Picked {
 impl Picked {
     #[inline(always)]
     pub fn push_if(&mut self, is_picked: bool, index: usize) {
-        self.indexes[self.count] = index as u8;
-        self.count += usize::from(is_picked);
+        self.indexes[self.count % BATCH] = index as u8;
+        self.count = self.count.wrapping_add(is_picked.into());
     }
 
     #[inline(always)]
     pub fn retain(&mut self, mut is_picked: impl FnMut(usize) -> bool) {
         for place in 0..std::mem::take(&mut self.count) {
-            let index = self.indexes[place].into();
+            let index = usize::from(self.indexes[place % BATCH]) % BATCH;
             self.push_if(is_picked(index), index);
         }
     }
 
     #[inline(always)]
     pub fn iter(&self) -> impl Iterator<Item = usize> {
-        self.indexes[..self.count].iter().map(|&index| index.into())
+        self.indexes[..self.count].iter().map(|&index| usize::from(index) % BATCH)
     }
 }
 

@@ -50,6 +50,17 @@ impl<T> Saved<T> {
         }
     }
 
+    /// The same for something that is in memory, which then is copied only once.
+    #[inline(always)]
+    pub fn save_copy(&mut self, before: &T)
+    where
+        T: Copy,
+    {
+        if let Some(record) = &mut self.newest {
+            record.extend_from_slice(std::slice::from_ref(before));
+        }
+    }
+
     /// Returns what must be put back, which is nothing unless the step is an undo.
     #[must_use]
     pub fn undo_step(&mut self, undo_step: UndoStep) -> Vec<T> {

@@ -7,8 +7,6 @@ use std::hint::select_unpredictable;
 
 use types::AccountHash;
 
-use crate::region::fetch_batch;
-
 /// How many signposts are set up for each segment. They are set up anew when there are only half as many.
 const SIGNPOSTS_PER_SEGMENT: usize = 3;
 
@@ -71,12 +69,6 @@ impl Directory {
         let distance = hash.min(self.highest).saturating_sub(self.lowest);
         let scaled = u128::from(distance) * u128::from(self.density);
         ((scaled >> u64::BITS) as usize, (scaled >> u32::BITS) as u32)
-    }
-
-    /// Brings the signposts of a batch of hashes into the cache.
-    #[inline]
-    pub fn fetch(&self, hashes: &[AccountHash]) {
-        fetch_batch(hashes, |hash| &self.signposts[self.place_of(hash.0).0].pivot);
     }
 
     #[inline(always)]

@@ -207,7 +207,7 @@ impl Accounts {
             .iter_mut()
             .zip(&keyed[..count])
             .for_each(|(hash, &keyed)| *hash = AccountHash::from_keyed(keyed));
-        self.table.guess_all(numbers, hashes, &mut guesses[..count], absent);
+        self.table.guess_all((numbers, hashes), count, guesses, absent);
         self.lately_opened.fill(0);
     }
 
@@ -265,7 +265,7 @@ impl Accounts {
     #[inline(always)]
     fn preserve(&mut self, row: Row) -> (&mut Account, &mut Annexes) {
         let account = &mut self.table[row];
-        self.edited.save(|| *account);
+        self.edited.save_copy(account);
         if self.snapshot.is_owed(row, account) {
             self.snapshot.write_early(account, &self.annexes);
             account.set_skipped(true);

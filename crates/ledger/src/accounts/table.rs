@@ -189,24 +189,26 @@ impl Table {
         address.lines_on(1).prefetch();
     }
 
-    /// Sets each of `rows` to where that account almost certainly is, if it exists, and brings into the cache what finding or
-    /// inserting it takes. The searches take each step together, so that their cache misses overlap. Those that `are_absent` certainly are.
+    /// Sets the first `count` `rows` to where each account almost certainly is, if it exists, and brings into the cache what finding
+    /// or inserting it takes. The searches take each step together, so that their cache misses overlap. Those that `are_absent` certainly are.
+    #[inline(never)]
     pub fn guess_all(
         &self,
-        numbers: &[u64],
-        hashes: &[AccountHash],
-        rows: &mut [Row],
+        (numbers, hashes): (&[u64; BATCH], &[AccountHash; BATCH]),
+        count: usize,
+        rows: &mut [Row; BATCH],
         are_absent: &mut [bool; BATCH],
     ) {
-        let mut homes = [0; BATCH];
-        self.directory.fetch(&hashes[..rows.len()]);
-        homes.iter_mut().zip(&hashes[..rows.len()]).for_each(|(home, &hash)| *home = self.home_of(hash));
-        homes[..rows.len()].iter().for_each(|&home| self.prefetch(home));
+        let (mut homes, count) = ([0; BATCH], count.min(BATCH));
+        for index in 0..count {
+            homes[index] = self.home_of(hashes[index]);
+        }
+        homes[..count].iter().for_each(|&home| self.prefetch(home));
         let (mut searching, mut absent) = (Picked::default(), Picked::default());
-        for (index, (row, &number)) in rows.iter_mut().zip(numbers).enumerate() {
-            let home = homes[index];
-            *row = Row::new(home, self.groups[home].place_where(|account| account.number().0 == number));
-            searching.push_if(row.place() == 0, index);
+        for index in 0..count {
+            let place = self.groups[homes[index]].place_where(|account| account.number().0 == numbers[index]);
+            rows[index] = Row::new(homes[index], place);
+            searching.push_if(place == 0, index);
         }
         while searching.count > 0 {
             searching.retain(|index| {
