@@ -4,12 +4,12 @@
 //! hashes all its keys, then takes the misses of all at once, and only then are the commands executed, in order.
 
 use types::cache::Address;
-use types::{Kind, Outcome, Request, Requests};
+use types::{Currency, Kind, Request, Requests};
 
 use crate::accounts::Lookups;
 use crate::idempotency::{Framed, Ids};
 use crate::region::BATCH;
-use crate::rules::{Command, State};
+use crate::rules::{Command, Payments, State};
 
 /// The space in which one batch after another is worked out.
 pub struct Batch {
@@ -22,11 +22,10 @@ pub struct Batch {
 pub struct Columns {
     pub accounts: Lookups,
     pub ids: Ids,
-    /// Those of plain authorizations, and otherwise 0.
+    /// Those of the authorizations that a run may have, and otherwise 0.
     pub amounts: [u64; BATCH],
-    /// What runs have decided.
-    pub outcomes: [Outcome; BATCH],
-    pub balances: [i64; BATCH],
+    pub currencies: [Option<Currency>; BATCH],
+    pub payments: Payments,
     /// How many bytes of the frame are left as each begins.
     bytes_left: [usize; BATCH],
 }
@@ -35,7 +34,7 @@ impl Columns {
     /// Takes at `most` so many of the `requests`, and fetches their memory.
     #[inline(never)]
     fn prepare(&mut self, state: &mut State, requests: &mut Requests, most: usize, now_millis: u64) {
-        let Self { accounts, ids, amounts, bytes_left, .. } = self;
+        let Self { accounts, ids, amounts, currencies, bytes_left, .. } = self;
         let [low, high] = &mut ids.halves;
         // Another core may have written the commands, and each says where the next begins, so their misses would not overlap.
         let bytes = &requests.rest()[..requests.rest().len().min(most * Request::HEAD_BYTES)];
@@ -46,11 +45,16 @@ impl Columns {
         {
             (bytes_left[count], accounts.numbers[count]) = (left, request.account.0);
             (low[count], high[count]) = (request.id.0 as u64, (request.id.0 >> 64) as u64);
-            amounts[count] = request.amount;
-            if !request.is_plain_authorization() {
-                amounts[count] = 0;
-                needs_holds |= request.kind.base() != Kind::AUTHORIZE;
-            }
+            (amounts[count], currencies[count]) = match request.is_plain_authorization() {
+                true => (request.amount, None),
+                false if request.kind.base() == Kind::AUTHORIZE => {
+                    state.terms_for_run(&{ request }).unwrap_or_default()
+                }
+                false => {
+                    needs_holds = true;
+                    (0, None)
+                }
+            };
             count += 1;
         }
         (*requests, ids.count) = (rest, count);
@@ -79,8 +83,8 @@ impl Batch {
             accounts: Lookups::new(),
             ids: Ids::new(),
             amounts: [0; _],
-            outcomes: [Outcome::OK; _],
-            balances: [0; _],
+            currencies: [None; _],
+            payments: Payments::new(),
             bytes_left: [0; _],
         };
         Box::new(Self { size: BATCH, commands })
@@ -99,15 +103,14 @@ impl Batch {
         commands.prepare(state, requests, *size, now_millis);
         let (count, mut index) = (commands.ids.count, 0);
         *size = BATCH.min(*size + count);
-        let framed_at = |index: usize| Framed { index: framed.index + index as u32, ..framed };
         // Only a batch that was sent before a split has others.
         let are_own = state.accounts.are_all_own(&commands.accounts, count);
         while index < count {
             if are_own {
-                index = state.decide_run(commands, index, framed_at(index), now_millis, results);
+                index = state.decide_run(commands, index, framed, now_millis, results);
             }
             if index < count {
-                state.execute(&commands.command(index, frame), framed_at(index), now_millis, results);
+                state.execute(&commands.command(index, frame), framed.after(index), now_millis, results);
                 index += 1;
             }
         }

@@ -316,26 +316,14 @@ impl Buckets {
         is_absent
     }
 
-    /// Adds the keys with these `hashes`, whose buckets have tables. There must be space.
+    /// Adds the keys with these `hashes`, whose buckets have tables, and whose `spots` are of that `layout`. There must be space.
     #[inline(never)]
-    pub fn insert_run(&mut self, spots: &[Spot], hashes: &[u64], blocks: &[Block]) {
+    pub fn insert_run(&mut self, (spots, layout): (&[Spot], u64), hashes: &[u64], blocks: &[Block]) {
         self.count_inserted(spots.len());
-        let mut keys = spots
-            .iter()
-            .zip(hashes)
-            .zip(blocks)
-            .map(|((&spot, &hash), &block)| (spot, KeyHash::of(hash), block));
-        for (Spot { place, line }, hash, block) in keys.by_ref() {
-            let (_, table) = self.tables[place].as_mut().expect("a bucket's place has its table");
-            if table.is_full() {
-                // It gets another level, and the other spots may be wrong.
-                self.insert_at(place, None, hash, block);
-                break;
-            }
-            let line = self.pool.insert(table, self.pool.home_in(line), hash, block);
-            self.inserted.save(|| Spot { place, line });
+        for ((&Spot { place, line }, &hash), &block) in spots.iter().zip(hashes).zip(blocks) {
+            let home = (layout == self.layout()).then(|| self.pool.home_in(line));
+            self.insert_at(place, home, KeyHash::of(hash), block);
         }
-        keys.for_each(|(spot, hash, block)| self.insert_at(spot.place, None, hash, block));
     }
 
     #[inline(always)]

@@ -1,17 +1,16 @@
-//! The table's part in a batch, and in its runs of plain authorizations.
+//! The table's part in a batch, and in its runs of authorizations.
 //!
 //! All IDs of a batch are searched for at once, so that their cache misses overlap. One that was absent then is still new when its
 //! turn comes, unless it is among those that have been [added since](Lately).
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use types::{AccountId, HashKey, HashUse, Kind, Outcome, RequestId};
+use types::{AccountId, HashKey, HashUse, Kind, RequestId};
 
 use super::buckets::Spot;
 use super::streams::Stream;
 use super::tables::KeyHash;
-use super::{Framed, IdempotencyTable, RequestKey, StoredResponse};
+use super::{IdempotencyTable, RequestKey, StoredResponse};
 use crate::region::{BATCH, Picked};
 
 /// One value for each command of a batch.
@@ -120,40 +119,24 @@ impl IdempotencyTable {
         self.buckets.space_for_ids().min(bytes / StoredResponse::space_for(Kind::AUTHORIZE))
     }
 
-    /// Whether this one is surely new. If so, it must be [remembered](Self::remember_run) before anything else is asked.
+    /// Whether this one is surely new. It says so only once.
     #[inline(always)]
     pub fn claim_in_run(&mut self, ids: &Ids, index: usize) -> bool {
         ids.are_new[index] && self.lately.add(ids.hash(index))
     }
 
-    /// Remembers these plain authorizations, of which the first is `framed` so.
+    /// Remembers the `response` to each command of a `run`.
     #[inline(always)]
-    pub fn remember_run(
-        &mut self,
-        accounts: &Column<u64>,
-        ids: &Ids,
-        (amounts, outcomes, balances): (&Column<u64>, &Column<Outcome>, &Column<i64>),
-        run: Range<usize>,
-        framed: Framed,
-    ) {
-        if run.is_empty() {
-            return;
-        }
-        let (first, blocks) = (run.start, &mut self.run_blocks);
-        let response = |index: usize| {
-            let RequestKey { account, id, .. } = ids.key(accounts[index], index);
-            let outcome = select_unpredictable(
-                outcomes[index] == Outcome::OK,
-                Outcome::OK,
-                Outcome::INSUFFICIENT_FUNDS,
+    pub fn remember_run(&mut self, ids: &Ids, run: Range<usize>, response: impl Fn(usize) -> StoredResponse) {
+        if !run.is_empty() {
+            let blocks = &mut self.run_blocks;
+            self.pages.append_run(run.clone(), response, blocks);
+            self.buckets.insert_run(
+                (&ids.spots[run.clone()], ids.layout),
+                &ids.hashes[run.clone()],
+                &blocks[run.clone()],
             );
-            let framed =
-                Framed { index: framed.index.wrapping_add(index.wrapping_sub(first) as u32), ..framed };
-            let (kind, terms, balance) = (Kind::AUTHORIZE, amounts[index], balances[index]);
-            StoredResponse { account, id, kind, terms, outcome, balance, framed, detail: None }
-        };
-        self.pages.append_run(run.clone(), response, blocks);
-        self.buckets.insert_run(&ids.spots[run.clone()], &ids.hashes[run.clone()], &blocks[run.clone()]);
-        self.gauge.count_ids(run.len());
+            self.gauge.count_ids(run.len());
+        }
     }
 }

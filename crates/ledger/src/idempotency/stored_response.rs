@@ -61,7 +61,13 @@ impl Framed {
     /// That of the frame's next command.
     #[inline(always)]
     pub fn next(self) -> Self {
-        Self { index: self.index.wrapping_add(1), ..self }
+        self.after(1)
+    }
+
+    /// That of the command so many places later.
+    #[inline(always)]
+    pub fn after(self, count: usize) -> Self {
+        Self { index: self.index.wrapping_add(count as u32), ..self }
     }
 
     /// Whether `other` is this command, or a later one of its frame.
@@ -152,6 +158,7 @@ impl Detail {
     }
 
     /// `None` if a stored response with this kind and outcome can do without it.
+    #[inline(always)]
     pub fn if_needed(self, kind: Kind, outcome: Outcome) -> Option<Self> {
         (self != Self::default() || !KINDS.contains(&kind) || outcome.0 >= SHORT_OUTCOMES).then_some(self)
     }

@@ -143,12 +143,6 @@ impl Table {
     pub fn keys(&self) -> usize {
         self.keys
     }
-
-    /// Whether the next key needs another level.
-    #[inline(always)]
-    pub fn is_full(&self) -> bool {
-        self.keys == self.capacity
-    }
 }
 
 /// The line that a key tries first, and its next cell, for as long as the table does not change.
@@ -322,7 +316,7 @@ impl Tables {
     /// An empty cell for a key whose home or table is full.
     #[cold]
     fn find_cell(&mut self, table: &mut Table, hash: KeyHash) -> Home {
-        if table.is_full() {
+        if table.keys == table.capacity {
             // The first guess is seldom short by much. Once it has been, the table doubles.
             self.add_level(table, if table.full.is_empty() { table.keys / 2 } else { table.keys });
         }

@@ -23,6 +23,7 @@ use types::{
 };
 
 use self::beside_events::Beside;
+pub use self::runs::Payments;
 use crate::accounts::{ACCOUNT_BYTES, Account, AccountKey, Accounts, Row};
 use crate::annex::{Author, Controls, Day, Hold};
 use crate::earlier::Earlier;
@@ -345,10 +346,15 @@ impl State {
         live
     }
 
-    /// The row of the command's account, unless that is a card's.
     #[inline(always)]
     fn find_account(&self, command: &Command) -> Option<Row> {
-        self.accounts.find(command.account).filter(|&row| !self.accounts.get(row).is_card())
+        self.row_of(command.account)
+    }
+
+    /// The account's row, unless that is a card's.
+    #[inline(always)]
+    fn row_of(&self, account: AccountKey) -> Option<Row> {
+        self.accounts.find(account).filter(|&row| !self.accounts.get(row).is_card())
     }
 
     /// The hold with this ID on the command's account, which may not have given back its expired holds yet.
@@ -379,7 +385,7 @@ impl State {
         if let Some(first) = self.repeated_authorization(command) {
             return self.answer(&first).encode_result(position, results);
         }
-        match self.decide_any_shortly(command, framed, now_millis) {
+        match self.decide_shortly(command, framed, now_millis) {
             Some(decided) => encode_first_answer(decided, results),
             None => self.execute_in_full(command, framed, now_millis).encode_result(position, results),
         }

@@ -7,6 +7,7 @@
 use types::{Annotations, Kind, Outcome, Request};
 
 use super::{Change, Command, State};
+use crate::accounts::AccountKey;
 use crate::annex::Day;
 use crate::idempotency::{Detail, Framed, StoredResponse};
 
@@ -24,16 +25,17 @@ impl State {
         }
     }
 
-    /// For a valid command without its annotations. Returns the outcome and the balance, or `None` if it has done nothing.
+    /// Returns the outcome and the balance, or `None` if it has done nothing.
     #[inline(always)]
-    fn decide_shortly(
+    pub(super) fn decide_shortly(
         &mut self,
         command: &Command,
-        annotations: &Annotations,
         framed: Framed,
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
-        let request @ Request { kind, id, account, .. } = command.request;
+        let (request @ Request { kind, id, account, .. }, ref annotations) =
+            self.split_if_valid(&command.request)?;
+        let command = &Command { request, ..*command };
         if !self.admits_new(id) || annotations.is_retry_only {
             return None;
         }
@@ -41,17 +43,7 @@ impl State {
         let change = Change::parse(&request)?;
         let (outcome, balance, day) = match change {
             Change::Authorize(amount) => {
-                let row = self.find_account(command)?;
-                if annotations.currency.is_some() && annotations.currency != self.accounts.get(row).currency()
-                {
-                    return None;
-                }
-                let mut live = self.live(row, now_millis);
-                live.is_card_blocked = annotations.is_card_blocked;
-                match live.authorize(amount) {
-                    Ok(day) => (Outcome::OK, live.balance(), day),
-                    Err(decline) => (decline, live.balance(), Day::UNCOUNTED),
-                }
+                self.authorize_shortly(command.account, amount, annotations, now_millis)?
             }
             Change::Open { balance, limit, profile } if self.has_room_for_any_request() => {
                 let opened =
@@ -62,52 +54,44 @@ impl State {
             _ => return None,
         };
         let terms = change.terms(&self.hash_key, &request);
-        let stored = |detail| StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
-        // With a call of its own, the usual answer is encoded from registers.
-        if day == Day::UNCOUNTED && matches!(outcome, Outcome::OK | Outcome::INSUFFICIENT_FUNDS) {
-            self.idempotency_table.remember(reservation, &command.key, &stored(None));
-        } else {
-            self.note_cap_day(framed, day);
-            let detail = Detail { day, ..Detail::default() }.if_needed(kind, outcome);
-            self.idempotency_table.remember(reservation, &command.key, &stored(detail));
-        }
+        let detail = Detail { day, ..Detail::default() }.if_needed(kind, outcome);
+        let stored = StoredResponse { account, id, kind, terms, outcome, balance, framed, detail };
+        self.note_cap_day(framed, day);
+        self.idempotency_table.remember(reservation, &command.key, &stored);
         Some((outcome, balance))
     }
 
-    /// The same for a command that may have annotations, or be of any kind.
+    /// Returns the outcome, the balance and the day that it counts against, or `None` if it has done nothing.
     #[inline(always)]
-    pub(super) fn decide_any_shortly(
+    pub(super) fn authorize_shortly(
         &mut self,
-        command: &Command,
-        framed: Framed,
+        account: AccountKey,
+        amount: u64,
+        &Annotations { currency, is_card_blocked, .. }: &Annotations,
         now_millis: u64,
-    ) -> Option<(Outcome, i64)> {
-        let kind = Kind(command.request.kind.0 & !Kind::ANNOTATED);
-        if command.request.is_plain_authorization() {
-            let request = Request { kind: Kind::AUTHORIZE, ..command.request };
-            return self.decide_shortly(
-                &Command { request, ..*command },
-                &Annotations::default(),
-                framed,
-                now_millis,
-            );
-        } else if !matches!(kind, Kind::AUTHORIZE | Kind::OPEN) {
+    ) -> Option<(Outcome, i64, Day)> {
+        let row = self.row_of(account)?;
+        if currency.is_some() && currency != self.accounts.get(row).currency() {
             return None;
         }
-        let split = command.request.split();
-        let (Request { payload, .. }, annotations) = split.as_ref()?;
-        let request = Request { kind, payload, ..command.request };
-        // Each kind gets its own translation, without the other's branches.
-        let of_kind = |kind| Command { request: Request { kind, ..request }, ..*command };
-        match kind {
-            _ if !request.is_valid_under(self.rules) => None,
-            _ if (annotations.has_description() || annotations.least_part > 0)
-                && !command.request.is_valid_under(self.rules) =>
-            {
-                None
-            }
-            Kind::OPEN => self.decide_shortly(&of_kind(Kind::OPEN), annotations, framed, now_millis),
-            _ => self.decide_shortly(&of_kind(Kind::AUTHORIZE), annotations, framed, now_millis),
+        let mut live = self.live(row, now_millis);
+        live.is_card_blocked = is_card_blocked;
+        Some(match live.authorize(amount) {
+            Ok(day) => (Outcome::OK, live.balance(), day),
+            Err(decline) => (decline, live.balance(), Day::UNCOUNTED),
+        })
+    }
+
+    /// An authorization or an opening without its annotations, and those, if it is valid and not late.
+    #[inline(always)]
+    pub(super) fn split_if_valid<'a>(&self, whole: &Request<'a>) -> Option<(Request<'a>, Annotations<'a>)> {
+        if !matches!(Kind(whole.kind.0 & !Kind::ANNOTATED), Kind::AUTHORIZE | Kind::OPEN) {
+            return None;
         }
+        let (request, annotations) = whole.split()?;
+        let may_be_too_new = annotations.has_description() || annotations.least_part > 0;
+        let is_valid =
+            request.is_valid_under(self.rules) && (!may_be_too_new || whole.is_valid_under(self.rules));
+        is_valid.then_some((request, annotations))
     }
 }

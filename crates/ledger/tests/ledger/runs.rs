@@ -1,4 +1,4 @@
-//! Plain authorizations are decided in runs. With a category, the same ones are decided one by one, and must leave the same.
+//! Authorizations are decided in runs. With an archive's word, the same ones go the general way, and must leave the same.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use clockwork_ledger::{PartKey, Stats};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Annotations, Instruction, Kind, RequestId, Settings};
+use types::{Instruction, Kind, Late, RequestId, Settings};
 
 use crate::support::{Ask, Shard};
 
@@ -39,12 +39,19 @@ impl Traffic {
                 sent.push(Ask::new(Kind::AUTHORIZE, account, id, 9));
                 return Ask::new(Kind::REVERSE, account, id, 0);
             }
-            (50..65, _) => Ask::open(account, id, 1_000, -100, &[]),
+            (50..65, _) => Ask::open(account, id, 1_000, -100, &[]).annotated(978, false),
             (65..80, _) => Ask::new(Kind::CREDIT, account, id, 2_000),
             (80..85, _) => Ask::instruct(account, id, hold),
             (85, _) => Ask::instruct(account % 30, id, Instruction::SetPaymentCap(Some(60))),
             (86, _) => {
                 Ask::instruct(account, id, Instruction::Post { amount: 900, hold: None, is_final: true })
+            }
+            (87, _) => {
+                Ask::instruct(account % 10, id, Instruction::SetDailyCap { cap: Some(9_000), day_starts: 0 })
+            }
+            (88..95, _) => Ask::new(Kind::AUTHORIZE, account, id, 5).annotated(840, random.random()),
+            (95..200, _) => {
+                Ask::new(Kind::AUTHORIZE, account, id, 5).annotated(978, random.random_ratio(1, 20))
             }
             _ => Ask::new(Kind::AUTHORIZE, account, id, random.random_range(1..100)),
         };
@@ -53,10 +60,14 @@ impl Traffic {
     }
 }
 
-fn with_category(ask: &Ask) -> Ask {
-    let annotations =
-        Annotations { category: (ask.kind == Kind::AUTHORIZE).then_some(5411), ..Annotations::default() };
-    ask.request().annotate(&annotations, &mut Vec::new()).into()
+/// An archive's word counts for nothing while the table has the ID.
+fn in_the_general_way(ask: &Ask, now_millis: u64) -> Ask {
+    let is_remembered = ask.id.millis() + WINDOW_MILLIS >= now_millis;
+    if ask.request().kind.base() == Kind::AUTHORIZE && is_remembered {
+        ask.late(Late::default())
+    } else {
+        ask.clone()
+    }
 }
 
 /// All of the last snapshot that does not depend on the commands' bytes.
@@ -82,24 +93,23 @@ fn runs_leave_what_single_commands_leave_through_forgetting_undoing_and_snapshot
         for step in 0..300 {
             let count = if step % 16 < 13 { 150 } else { 700 };
             let asks = Vec::from_iter((0..count).map(|_| traffic.next(in_runs.now_millis)));
-            let annotated = Vec::from_iter(asks.iter().map(with_category));
+            let wrapped = Vec::from_iter(asks.iter().map(|ask| in_the_general_way(ask, singly.now_millis)));
             if step % 7 == 0 {
                 let last = in_runs.ledger.applied();
                 in_runs.apply_speculatively(&in_runs.entry_after(last, &[&asks[count / 2..]]));
                 in_runs.ledger.undo_after(last.slot);
             }
-            let [replies, expected] =
-                [(&mut in_runs, asks), (&mut singly, annotated)].map(|(shard, asks)| {
-                    match step % 50 {
-                        40 => shard.ledger.begin_snapshot(4_096),
-                        45 => _ = shard.finish_snapshot(),
-                        _ => {}
-                    }
-                    let (first, second) = asks.split_at(count / 3);
-                    let replies = shard.apply_frames(&[first, second]);
-                    shard.now_millis += 1;
-                    (replies, shard.ledger.stats())
-                });
+            let [replies, expected] = [(&mut in_runs, asks), (&mut singly, wrapped)].map(|(shard, asks)| {
+                match step % 50 {
+                    40 => shard.ledger.begin_snapshot(4_096),
+                    45 => _ = shard.finish_snapshot(),
+                    _ => {}
+                }
+                let (first, second) = asks.split_at(count / 3);
+                let replies = shard.apply_frames(&[first, second]);
+                shard.now_millis += 1;
+                (replies, shard.ledger.stats())
+            });
             assert_eq!(replies, expected, "seed {seed}, step {step}");
             assert!(step % 50 != 45 || stored(&in_runs) == stored(&singly), "seed {seed}, step {step}");
         }
