@@ -58,6 +58,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [late-requests](decisions/late-requests.md) | Giving money back exactly once, after its ID has been forgotten. |
 | [log-format](decisions/log-format.md) | Telling a torn tail from corruption. |
 | [checkpoint-snapshots](decisions/checkpoint-snapshots.md) | An exact snapshot with no stop and no second copy. |
+| [runs-of-authorizations](decisions/runs-of-authorizations.md) | Why is the ledger twice as slow in a cluster? Fewer instructions, against a second thread and a ledger in parts. |
 | [self-check](decisions/self-check.md) | How does a replica know that its own memory is faulty? |
 | [coming-back](decisions/coming-back.md) | Copying a shard under load. |
 | [pacing-copies](decisions/pacing-copies.md) | A copy that goes as fast as commits allow. |

@@ -62,8 +62,8 @@ pub struct Applied {
 }
 
 impl Loan {
-    /// Entries of this size take about a third of a slot. Smaller ones fit between the core thread's duties, and lending them
-    /// costs more than it saves (journal/decisions/core-thread.md).
+    /// Entries of this size take about as long as lending them does. Larger ones would make the core thread late with
+    /// frames and answers (journal/decisions/runs-of-authorizations.md).
     pub const WORTHWHILE_BYTES: usize = 16 * 1024;
 
     /// The ledger, as yet without the entries.
