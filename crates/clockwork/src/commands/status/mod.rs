@@ -6,6 +6,7 @@ mod backups;
 mod copies;
 mod edges;
 mod extremes;
+mod refusals;
 mod revocations;
 mod sites;
 mod versions;
@@ -27,6 +28,7 @@ use types::{MemberId, NodeId, NodeSet, ShardId, ShardSet};
 use self::archivers::Archiving;
 use self::edges::Edge;
 pub use self::edges::edge_release;
+use self::refusals::Refusals;
 use crate::cluster_file::{ClusterFile, names};
 use crate::output::{MOST_LISTED, count, say, size, table};
 use crate::survey::survey_patiently;
@@ -80,6 +82,7 @@ struct Overview<'a> {
     voters: Vec<VoterStatus>,
     edges: Vec<Edge<'a>>,
     archiving: Option<Archiving>,
+    refusals: Refusals,
     /// The processes that have a replica, or should have.
     nodes: Vec<(NodeId, Found)>,
     routers: Vec<(NodeId, Found)>,
@@ -100,6 +103,7 @@ impl<'a> Overview<'a> {
             let found = survey_patiently(cluster.grid.processes(), |process, timeout| {
                 admin::Line::with_timeout(cluster, process, timeout)?.process_status()
             });
+            let refusals = Refusals::since(cluster, &found);
             let (known, voters) = arbiter.join().expect("asking the arbiter does not panic");
             let (ids, lineups) = (known.ids(), newest_lineups(&known, &found));
             let shards = shards_of_replicas(cluster, ids, &lineups, &found);
@@ -109,7 +113,20 @@ impl<'a> Overview<'a> {
             let edges =
                 edges.into_iter().map(|it| it.join().expect("asking an edge does not panic")).collect();
             let archiving = archiving.join().expect("reading the archive does not panic");
-            Self { cluster, known, ids, voters, archiving, edges, nodes, routers, spares, lineups, shards }
+            Self {
+                cluster,
+                known,
+                ids,
+                voters,
+                archiving,
+                refusals,
+                edges,
+                nodes,
+                routers,
+                spares,
+                lineups,
+                shards,
+            }
         })
     }
 
@@ -355,6 +372,7 @@ impl<'a> Overview<'a> {
             unserved.iter().map(|shard| format!("shard {} does not serve", shard.0)).collect()
         };
         notes.extend(self.lacks_router().then(|| "no router serves, so no gateway is served".into()));
+        notes.extend(self.refusals.note());
         notes.extend(self.notes_on_voters());
         notes.extend(self.notes_on_sites());
         notes.extend(self.notes_on_copies());
