@@ -1,0 +1,16 @@
+# Joined files are misread in three more ways
+
+Severity: wrong money. Status: open. Date: 2027-01-10.
+
+**Who found it.** An independent test of [the rule that refuses joined files](joined-files-are-still-misread.md), on real processes.
+
+**How it showed.** Each command exited with 0.
+
+1. The first part was cut within its last row, and the second had its columns in another order. With `--skip-errors`, the line where they meet was given up, and the rows below were read by the first header. `clear` took 14 from the account 13 for a row of 13 on the account 14. `import` opened an account with a balance for its number, and `card import` linked a card to a branch's number.
+2. The first part was short, and had semicolons and other names for its columns. Its rows were taken for titles, with a warning each, and only the second part was posted or opened. This needs no option.
+3. The first part lacked its last line ending, and the second had another separator and no rows. Its whole header became a part of the last reference, so the row was posted again when it came with a corrected step. This needs no option either.
+
+**Cause.** `Records::may_be_a_seam` sees a header behind a row only if the line has as many fields as a whole row and a whole header together. A cut row has fewer.
+That function and `pass_title` also split a line only by the header's separator, so a row or a header with another is one field to them.
+
+**Test.** `files/cut_file_is_joined_with_another.py`, `files/first_part_is_taken_for_titles.py` and `files/header_without_rows_runs_into_a_reference.py`.
