@@ -1,6 +1,6 @@
-# Joined files are misread in three more ways
+# Joined files were misread in three more ways
 
-Severity: wrong money. Status: open. Date: 2027-01-10.
+Severity: wrong money. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test of [the rule that refuses joined files](joined-files-are-still-misread.md), on real processes.
 
@@ -12,5 +12,9 @@ Severity: wrong money. Status: open. Date: 2027-01-10.
 
 **Cause.** `Records::may_be_a_seam` sees a header behind a row only if the line has as many fields as a whole row and a whole header together. A cut row has fewer.
 That function and `pass_title` also split a line only by the header's separator, so a row or a header with another is one field to them.
+
+**Fix.** The first fix had kept one guess, so that `--skip-errors` could still give up a row with the merchant `Ada, Ltd`: it judged from a line's surplus fields whether a header had run into it. That was the wrong choice, and it lasted half an hour.
+Now any line with other fields than the header stops the command, which removes that kind of error from all three commands. A line above the header is judged with each separator, and a last field that has a separator and the required columns' names is a header.
+The cost is that one stray comma or a short trailer holds up a whole file until somebody mends it.
 
 **Test.** `files/cut_file_is_joined_with_another.py`, `files/first_part_is_taken_for_titles.py` and `files/header_without_rows_runs_into_a_reference.py`.

@@ -23,7 +23,8 @@ Severity: wrong money. Status: fixed. Date: 2027-01-10.
 | Take several files in one command. | It is not needed for safety, and each file has its own total, report and bookmark. |
 
 The fix costs users who join files on purpose a loop, and those whose files end in a line of plain text must remove it. Release 0.4's manual promised neither.
-One case remains that no reader can see: a part that is nothing but a title, which has run into the last value of the part before. The file is then the same as a sound one with that value.
+[An independent test then broke this rule](joined-files-are-misread-after-a-cut.md), and the second option was taken after all.
+One case remains that no reader can see: a part that is nothing but a title or a trailer, which has run into the last value of the part before. The file is then the same as a sound one with that value.
 
 **What held.** The same test found exact balances for 80 randomly formatted files. All 56 pairs of padded references were posted once, across files, HTTP and steps. Of 58 clearing files without a last line ending, 49 were refused and 9 were posted correctly, and all 55 such files of accounts and cards were refused.
 Two runs of `clear` with 6,000 rows, beside 1,410 repeats over HTTP, left all 40 balances exact although a replica and one run were killed.

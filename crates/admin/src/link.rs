@@ -237,7 +237,6 @@ impl<'a, O: Observer> CardFile<'a, O> {
 impl Link {
     fn of(line: Line, row: &Records<File>) -> Result<Self, &'static str> {
         match (row.holder("card"), row.holder("account")) {
-            _ if row.miscount().is_some() => Err("it does not have as many fields as the header"),
             _ if row.rounded_among(&["card", "account"]).is_some() => Err(ROUNDED),
             (None, _) => Err(
                 "the card must be its whole number, with nothing but spaces or hyphens between the digits",

@@ -79,9 +79,9 @@ impl Header {
     }
 
     /// Whether another line names the required columns too.
-    pub fn is_rivalled_by<'a>(&self, fields: impl Iterator<Item = &'a [u8]>) -> bool {
-        let names = Vec::from_iter(fields.map(|name| letters(&String::from_utf8_lossy(name))));
-        self.required.iter().all(|group| group.iter().any(|column| names.contains(&letters(column))))
+    pub fn is_rivalled_by(&self, line: &[u8]) -> bool {
+        let line = letters(&String::from_utf8_lossy(line));
+        self.required.iter().all(|group| group.iter().any(|column| line.contains(column)))
     }
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {

@@ -21,6 +21,8 @@ const MOST_ROW_BYTES: u64 = 1 << 20;
 const CHUNK_LINES: u64 = 2_048;
 const BUFFER_BYTES: usize = 256 << 10;
 
+const UNJOIN: &str = "correct or remove the line, or if files were joined, give each to a command of its own";
+
 /// What is wrong with a field that [is rounded](Records::rounded_among).
 pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+22; use the original file, or open its columns as text";
 
@@ -84,11 +86,16 @@ impl<R: Read> Records<R> {
         if is_whole && self.fields.is_blank() {
             return Ok(());
         }
-        let used = self.header.known_places().map(|place| self.fields.get(place).trim_ascii());
-        let used: Vec<_> = used.filter(|field| !field.is_empty()).collect();
+        let is_row = |separator| {
+            let mut fields = Fields::new(separator);
+            fields.split(&self.text);
+            let used = self.header.known_places().map(|place| fields.get(place).trim_ascii());
+            let used: Vec<_> = used.filter(|field| !field.is_empty()).collect();
+            used.len() >= 2 && used.iter().any(|field| field.iter().all(u8::is_ascii_digit))
+        };
         ensure!(
-            used.len() < 2 || !used.iter().any(|field| field.iter().all(u8::is_ascii_digit)),
-            "line {} looks like a row, but is above the header on line {}; move the header to the top",
+            !SEPARATORS.into_iter().any(is_row),
+            "line {} looks like a row, but is above the header on line {}; move the header to the top, or if files were joined, give each to a command of its own",
             self.line.0,
             header_line.0
         );
@@ -106,49 +113,52 @@ impl<R: Read> Records<R> {
     }
 
     /// Moves to the next row, and returns its line. Empty rows are none.
+    ///
+    /// It fails at a line that does not have the shape of a row, as another file may begin there. That is no malformed row which
+    /// could be skipped: the rows below it may have other columns, and its title may have run into the last value above it.
     pub fn advance(&mut self) -> anyhow::Result<Option<Line>> {
         while self.read_line()? {
-            if !self.fields.split(&self.text) {
-                (!self.is_ended).then(|| self.as_unended(None).ensure_whole(|_, _| false)).transpose()?;
-                bail!(
-                    "line {} does not end; look for a missing quote, or a line break in a field",
-                    self.line.0
-                );
+            let (is_whole, line) = (self.fields.split(&self.text), self.line.0);
+            if is_whole && self.fields.is_blank() {
+                continue;
             }
-            if !self.fields.is_blank() {
-                ensure!(
-                    !self.may_be_a_seam(),
-                    "line {} is no row, and may be a second header or title; if files were joined, give each to a command of its own, \
-                     and otherwise correct or remove the line",
-                    self.line.0
-                );
-                return Ok(Some(self.line));
+            let (found, named) = (self.fields.count, self.header.named_width());
+            if !self.is_ended && (!is_whole || found < named) {
+                self.as_unended(None).ensure_whole(|_, _| false)?;
             }
+            ensure!(
+                is_whole,
+                "line {line} does not end; look for a missing quote, or a line break in a field"
+            );
+            ensure!(
+                !self.may_be_a_header(),
+                "line {line} is no row, and may be a second header or title; {UNJOIN}"
+            );
+            // An amount such as `1,250` moves the fields behind it, so nothing may stand to the right of the last named column.
+            let is_beyond = self.fields.iter().skip(named).any(|field| !field.trim_ascii().is_empty());
+            ensure!(
+                !is_beyond && (found == named || found == self.header.width()),
+                "line {line} has {found} fields, and the header has {named}; a field with a separator in it needs quotes, and a number \
+                 must be written {PLAIN}; {UNJOIN}"
+            );
+            return Ok(Some(self.line));
         }
         Ok(None)
     }
 
-    /// Whether another file may begin in the present line. That is no malformed row which could be skipped: the rows below it may
-    /// have other columns, and its title may have run into the last value above it.
-    fn may_be_a_seam(&self) -> bool {
-        let named = self.header.named_width();
-        let is_word = |field: &[u8]| !field.trim_ascii().is_empty() && !looks_like_a_number(field);
-        let has_run_into_a_header =
-            self.fields.count >= 2 * named - 1 && self.fields.iter().skip(named).any(is_word);
+    /// A header with another separator is one field, which may have run into the last of a row.
+    fn may_be_a_header(&self) -> bool {
         let required = self.header.required_places();
         let numbers = required.iter().filter(|&&place| looks_like_a_number(self.fields.get(place))).count();
-        has_run_into_a_header
-            || numbers == 0
-            || numbers < required.len() && self.header.is_rivalled_by(self.fields.iter())
+        let has_separator =
+            self.fields.get(self.fields.count - 1).iter().any(|byte| SEPARATORS.contains(byte));
+        numbers == 0 || (numbers < required.len() || has_separator) && self.header.is_rivalled_by(&self.text)
     }
 
     /// The present row, if it has no line ending and a cut may have changed it. The first pass over a file must ask.
     pub(crate) fn unended(&self) -> Option<Unended> {
         if self.is_ended {
             return None;
-        }
-        if self.fields.count < self.header.named_width() {
-            return Some(self.as_unended(None));
         }
         let place = self.fields.count - 1;
         let (column, value) = (self.header.column_at(place)?, self.fields.get(place).trim_ascii());
@@ -227,14 +237,6 @@ impl<R: Read> Records<R> {
     /// Those of the present row, as they are written.
     pub fn fields(&self) -> impl Iterator<Item = &[u8]> {
         self.fields.iter()
-    }
-
-    /// How many fields the present row has and how many it should have, if those differ. An amount such as `1,250` moves the
-    /// fields behind it, so nothing may stand to the right of the last named column.
-    pub fn miscount(&self) -> Option<(usize, usize)> {
-        let (found, named) = (self.fields.count, self.header.named_width());
-        let is_beyond = self.fields.iter().skip(named).any(|field| !field.trim_ascii().is_empty());
-        (is_beyond || found != named && found != self.header.width()).then_some((found, named))
     }
 
     /// A field of the present row. It is empty if the file has no such column.
@@ -363,14 +365,12 @@ mod tests {
         optional: &["note"],
     };
 
-    /// Each row as `LINE:ACCOUNT:AMOUNT`, or `LINE:?` if its fields do not fit the header.
+    /// Each row as `LINE:ACCOUNT:AMOUNT`.
     fn read(text: impl AsRef<[u8]>) -> anyhow::Result<String> {
         let (mut records, mut rows) = (Records::new(text.as_ref(), &COLUMNS)?, Vec::new());
         while let Some(Line(line)) = records.advance()? {
             let [account, amount] = ["account", "amount"].map(|it| records.field(it).escape_ascii());
-            rows.push(
-                records.miscount().map_or(format!("{line}:{account}:{amount}"), |_| format!("{line}:?")),
-            );
+            rows.push(format!("{line}:{account}:{amount}"));
         }
         Ok(rows.join(" "))
     }
@@ -384,7 +384,7 @@ mod tests {
             ("\u{feff}\"Amount\", ACCOUNT ,Card holder\n\"100\",7,\"Ada, \"\"A\"\"\"\n", "2:7:100"),
             ("sep=;\nMonday's 12\" file, by account;\n;\naccount;amount\n;\n\n7;100\n ; \n", "7:7:100"),
             (",account,amount,,\n0,7,100,,\n1,8,5\n", "2:7:100 3:8:5"),
-            ("account,amount,note\n7,n/a,card\nTotal,12.50\n8,5,Ada, Ltd\n", "2:7:n/a 3:? 4:?"),
+            ("account,amount,note\n7,n/a,card\nTotal,12.50,\n8,5,a; b\n", "2:7:n/a 3:Total:12.50 4:8:5"),
             ("account,amount\n", ""),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
@@ -435,7 +435,7 @@ mod tests {
     #[test]
     fn a_separator_in_an_amount_never_moves_it_to_another_column() {
         for text in ["account,amount\n7,1,250", "account,amount,\n7,1,250", "account,amount,note\n7,1,250,"] {
-            assert_eq!(read(text).unwrap(), "2:?", "{text:?}");
+            assert!(read(text).unwrap_err().to_string().starts_with("line 2 has "), "{text:?}");
         }
     }
 
@@ -490,13 +490,15 @@ mod tests {
             "Tuesday\naccount,amount,note\n8,5,\n",
             "20270110\naccount,amount,note\n",
             "amount;account;note\n5;8;\n",
+            "amount;account;note\n",
+            "amount,account\n5,8\n",
         ];
-        for first in ["7,100,a\n", "7,100,a", "7,100,", "7,100,\"a\""] {
+        for first in ["7,100,a\n", "7,100,a", "7,100,", "7,100,\"a\"", "7,10", "7"] {
             for second in seconds {
                 let text = format!("account,amount,note\n{first}{second}");
                 let error = read(&text).expect_err(&text).to_string();
                 assert!(
-                    error.contains("may be a second header") && !error.contains("4111"),
+                    error.contains("if files were joined") && !error.contains("4111"),
                     "{text:?}: {error}"
                 );
             }
@@ -519,6 +521,8 @@ mod tests {
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("Konto;Betrag\n7;100\naccount,amount\n8,5\n", "line 2 looks like a row"),
+            ("account,amount,note\n8,5,Ada, Ltd\n", "line 2 has 4 fields, and the header has 3"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
             (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),
         ] {

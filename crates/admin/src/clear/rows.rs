@@ -100,8 +100,6 @@ impl Row {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Flaw {
-    #[error("it has {found} fields, and the header has {expected}")]
-    Fields { found: usize, expected: usize },
     #[error("the {0} must be a whole number, {PLAIN}")]
     Number(&'static str),
     #[error(
@@ -208,9 +206,6 @@ impl<R: Read> Rows<R> {
     }
 
     fn row(&self) -> Result<Row, Flaw> {
-        if let Some((found, expected)) = self.records.miscount() {
-            return Err(Flaw::Fields { found, expected });
-        }
         if let Some(column) = self.records.rounded_among(&LONG_NUMBERS) {
             return Err(Flaw::Rounded(column));
         }
@@ -356,7 +351,6 @@ mod tests {
         const FULL: &str = "currency,life_cycle,step,reference";
         const QUOTE: &str = "sent_at,trace,terminal";
         for (columns, fields, flaw) in [
-            ("hold", "1,2,ID,", Flaw::Fields { found: 6, expected: 5 }),
             ("hold", "4.11111E+15,2,ID", Flaw::Rounded("account")),
             ("hold", "1,12.50,ID", Flaw::Amount),
             ("hold", "1,-2,ID", Flaw::Amount),

@@ -52,8 +52,6 @@ impl Row {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[expect(missing_docs, reason = "each variant's message is its documentation")]
 pub enum Flaw {
-    #[error("it has {found} fields, and the header has {expected}")]
-    Fields { found: usize, expected: usize },
     #[error("the number must be a whole number from 0 to {}, {PLAIN}", u64::MAX)]
     Number,
     #[error("{ROUNDED}")]
@@ -109,9 +107,6 @@ impl<R: Read> Rows<R> {
 
     /// The present row.
     pub fn row(&self) -> Result<Row, Flaw> {
-        if let Some((found, expected)) = self.0.miscount() {
-            return Err(Flaw::Fields { found, expected });
-        }
         if self.0.rounded_among(&["number", "balance", "limit", "profile"]).is_some() {
             return Err(Flaw::Rounded);
         }
@@ -157,7 +152,6 @@ mod tests {
     #[test]
     fn each_bad_field_has_its_flaw() {
         for (row, flaw) in [
-            ("1,2,0", Flaw::Fields { found: 3, expected: 4 }),
             ("4.11111E+15,2,0,", Flaw::Rounded),
             ("4111 1111,2,0,", Flaw::Number),
             ("1,12.50,0,", Flaw::Amount("balance")),
