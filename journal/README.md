@@ -127,6 +127,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [feed-across-shards](decisions/feed-across-shards.md) | How the feed and backups learn how far an independent shard has got. |
 | [archive](decisions/archive.md) | Parquet files that can also answer a lookup, and a late reversal. |
 | [archive-index](decisions/archive-index.md) | A lookup by ID when half of all changes come late. |
+| [archiver-beside-the-peak](decisions/archiver-beside-the-peak.md) | Why an archiver on the same machine delays payments, and what did not help. |
 | [several-archivers](decisions/several-archivers.md) | Progress for each shard, and archivers that take over from each other. |
 | [buckets](decisions/buckets.md) | What a writer may assume of a bucket or a shared folder. |
 | [feed-for-an-outage](decisions/feed-for-an-outage.md) | How long the archive may be away, and why `init` makes the operator choose. |

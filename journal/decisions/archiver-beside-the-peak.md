@@ -1,0 +1,44 @@
+# Why does an archiver on the same machine delay payments?
+
+**Answer.** Mostly because it takes five cores in bursts from a machine that has few to spare, and only secondly because of the disk. It was not still archiving the accounts' openings.
+Its encoder now does less work. The lowest priority and paced writes help payments, but let the archive fall ever further behind, so neither was kept. **Date:** 2027-01-10. **Status:** the target of a p99 of 15 ms is not met.
+
+## The problem
+
+`bench` ran no archiver, although every real cluster has one. With `dev`'s archiver, three runs of 0.4 at the peak had a p50 of 14 to 16 ms and a p99 of 56 to 77, against 8.5 to 10.5 and 18 to 45 without it.
+There were three guesses: the archiver was catching up, it slowed the log's syncs, or serving the feed held up the nodes. `bench --archiver` now tells them apart, as it takes another folder for the archive and reports how far that is behind.
+
+## What was measured
+
+    clockwork bench --rate 3M --seconds 10 --accounts 20M --history-share 0.03 --archiver [/dev/shm]
+
+This is the code of b8577b2e with [trials.patch](../data/archiver-beside-the-peak/trials.patch), before this round's other work on speed. The machine was a quiet virtual AMD EPYC with 32 cores, and the six variants ran in turn, three times.
+At most 0.6 s were stolen in any run, and every check was clean.
+
+| Archiver | p50, ms | p99, ms | Syncs' p99, ms | Its cores | Behind at first and at most, s |
+| --- | --- | --- | --- | --- | --- |
+| None | 9.0, 8.7, 8.3 | 18, 18, 17 | 2.3, 2.6, 2.6 | | |
+| On the nodes' disk | Not recorded, 15.5, 12.3 | 2.2 million refused; 171 with 33,009 refused; 44 | 74, 14, 4.6 | 5.1 to 5.3 | 1.2 to 1.7, and 2.0 to 4.6 |
+| In memory | 13.5, 11.9, 11.9 | 44, 42, 37 | 2.6, 2.3, 2.8 | 5.4 to 5.6 | 1.2 to 1.5, and 1.6 to 2.9 |
+| In memory, with `SCHED_IDLE` | 10.8, 9.8, 9.8 | 37, 27, 26 | 2.8, 2.8, 3.1 | 3.5 to 4.3 | 1.9 to 2.9, and 5.2 to 7.4 |
+| On the nodes' disk, by direct writes of 256 KiB with 0.5 ms between them | 19.4, 15.5, 15.0 | 80, 62, 66 | 25, 20, 23 | 2.5 to 2.8 | 5.6 to 5.8, and 10 to 11 |
+| That, with `SCHED_IDLE` and four encoders | 10.6, 11.1, 9.8 | 33, 48, 21 | 10, 18, 5.1 | 2.1 to 2.5 | 6.8 to 7.0, and 14 |
+
+- **It was not catching up.** It was under 2 s behind when the measurement began, which is its usual lag.
+- **Most of the harm needs no disk.** With the archive in memory the syncs were as quick as without an archiver, and p99 still doubled. Nodes and load keep 21 of 32 virtual cores busy, and the archiver's eight encoders come in bursts.
+- **Serving the feed costs the nodes little.** Their cores did not rise beyond the noise, and the same reads did less harm when only the archiver's priority was lower.
+- **A shared disk adds stalls,** which in two runs of three ended in refusals. The guide already says to use a disk that no node uses.
+
+## The options
+
+| Option | Result |
+| --- | --- |
+| `SCHED_IDLE` | It took a third off p99, but the archive fell behind by about 0.4 s in each second. Nodes refuse payments once the feed is full, so this trades a delay for a stop. |
+| Small direct writes, paced by the clock | We expected the syncs to wait less. They waited more, and the archiver fell behind as well. The checkpoints had shown the same: writes that are spread evenly meet more syncs. |
+| A long time slice, so that any other thread that wakes goes first | It should give the first option's gain without starving the archiver. It is in [long-slices.patch](../data/archiver-beside-the-peak/long-slices.patch). |
+| **Less work for each change** | See below. |
+
+## The encoder
+
+Three quarters of the archiver's time went to encoding Parquet. It copied each group of 131,072 changes, which allocated once for each, and then passed over those 23 MB once for each of 27 columns. Seven columns each decoded the annotations again.
+Decoding took 12% of the archiver's samples, and copying 10%. It now fetches 1,024 changes at a time, decodes each once, and encodes all columns while they are in the cache. The files have the same columns and pages.
