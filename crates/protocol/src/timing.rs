@@ -67,6 +67,10 @@ pub struct Timing {
     pub hung: Duration,
     /// The same for a disk's jobs that no answer waits for, and that give way to the log (5 s).
     pub stuck_job: Duration,
+    /// A call for a range of the log is given up after this long (2 s).
+    pub range_overdue: Duration,
+    /// Any other call is given up after this long (5 s).
+    pub call_overdue: Duration,
     /// The longest that a sequencer keeps a request waiting so that a joiner can catch up (250 ms). The request must still be
     /// decided within a deadline of twice that.
     pub delay_for_joiners: Duration,
@@ -228,6 +232,8 @@ impl Timing {
             longest_copy: Duration::from_secs(60),
             hung,
             stuck_job: hung * 5,
+            range_overdue: hung * 2,
+            call_overdue: hung * 5,
             delay_for_joiners: slot * 250,
             lone_delay_for_joiners: slot * 1_500,
             ignore_joiners: slot * 15_000,

@@ -34,7 +34,7 @@ pub struct View<'a> {
     pub spans_sites: bool,
     /// The latest word of each replica and witness that is alive, the proposer's own included.
     pub heard: &'a BTreeMap<ReplicaId, Heard>,
-    /// Members to leave out if the shard can do without them, whatever they say of themselves.
+    /// Nodes to leave out if the shard can do without them, whatever they say of themselves.
     pub shunned: ReplicaSet,
     /// Nodes that have been away for so long that they should be replaced. Their disks still count.
     pub overdue: ReplicaSet,

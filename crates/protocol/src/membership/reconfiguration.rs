@@ -85,6 +85,8 @@ pub struct Reconfiguration {
     cause: Option<Cause>,
     /// The members that it blamed for that, and for the end of the epoch before too.
     repeat_offenders: ReplicaSet,
+    /// The standbys to name only if no other will do.
+    passed_over: ReplicaSet,
     loss_accepted: Option<Consent>,
     /// What an operator has asked of this member. It lasts for one epoch.
     split_order: Option<SplitOrder>,
@@ -207,6 +209,11 @@ impl Reconfiguration {
     /// An accepted loss waits for what has been fetched. Those entries may be answers, even if no log marks them as committed.
     pub fn set_syncing(&mut self, is_syncing: bool) {
         self.is_syncing = is_syncing && !Bug::ProposeLossWhileFetching.is_planted();
+    }
+
+    /// Has its plans prefer any other witness to these `standbys`.
+    pub fn pass_over(&mut self, standbys: ReplicaSet) {
+        self.passed_over = standbys;
     }
 
     pub fn set_stopped(&mut self, has_stopped: bool) {
@@ -556,7 +563,11 @@ impl Reconfiguration {
             sets: cx.grid().replicas,
             spans_sites: cx.config.tuning.spans_sites(),
             heard,
-            shunned: self.repeat_offenders | self.slow() | self.cut_off(cx, evidence) | evidence.sick(cx),
+            shunned: self.repeat_offenders
+                | self.slow()
+                | self.cut_off(cx, evidence)
+                | evidence.sick(cx)
+                | self.passed_over,
             overdue: self.absences.overdue() | overdue,
             lost: self.absences.lost() | lost,
             stranded: self.absences.stranded_witnesses(),

@@ -62,11 +62,9 @@ impl Node {
                 self.paths.forget_trials(from);
             }
             if heartbeat.is_padded && from.is_witness() && !self.cx.is_witness() {
-                self.paths.handle_probe(from, || {
-                    let mut datagram = Vec::new();
-                    Header::Frame(header.clone()).encode([piece, &[]], &mut datagram);
-                    datagram.len()
-                });
+                let mut datagram = Vec::new();
+                Header::Frame(header.clone()).encode([piece, &[]], &mut datagram);
+                self.paths.handle_probe(from, datagram.len());
             }
             self.follow_path(from, heartbeat);
             let (epoch, own) = (self.epoch(), self.timekeeper.reading(now));
@@ -104,8 +102,12 @@ impl Node {
     fn follow_path(&mut self, from: ReplicaId, heartbeat: &Heartbeat) {
         let had_passed = self.paths.carries_long_datagrams(from);
         self.paths.handle_receipt(from, heartbeat.newest_heartbeat);
-        if self.peers.is_resting && !from.is_witness() {
+        let is_to_standby = from.is_witness() && !self.cx.is_witness() && self.link(from).is_none();
+        let is_from_standby = self.peers.is_resting && !from.is_witness();
+        if is_to_standby || is_from_standby {
             self.paths.try_call(&mut self.cx, from);
+        }
+        if is_from_standby {
             // A standby does not count until its first trials have passed, so those do not wait for its next heartbeat.
             let has_just_passed = self.paths.carries_long_datagrams(from) && !had_passed;
             if has_just_passed || (heartbeat.is_padded && self.paths.is_untried(from)) {
@@ -120,7 +122,7 @@ impl Node {
         if self.cx.is_witness() || Bug::UntriedPathCounts.is_planted() {
             return true;
         }
-        self.paths.carries_long_datagrams(standby)
+        self.paths.has_passed(standby)
             && self.peers.has_tried_path(standby)
             && self.peers.heard(standby).is_some_and(|it| it.report.hears.contains(self.cx.me()))
     }
@@ -231,8 +233,7 @@ impl Node {
         self.paths.end_frame(&self.cx, to);
         let clocks = self.timekeeper.clocks_for(self.hearing(now), to);
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
-        let is_untried =
-            self.peers.is_resting && !(self.paths.carries_long_datagrams(to) && self.paths.carries_calls(to));
+        let is_untried = self.peers.is_resting && !self.paths.has_passed(to);
         let verdict = if is_untried { Verdict::UNTRIED } else { self.peers.verdict_on(to) };
         let steady_seconds = self.timekeeper.steady_for(now).as_secs().try_into().unwrap_or(u32::MAX);
         Heartbeat {

@@ -2,13 +2,18 @@
 
 use std::time::Duration;
 
-use types::ReplicaId;
+use types::{ReplicaId, ReplicaSet};
 
 use super::Node;
 use crate::Timing;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::path_health::Verdict;
 use crate::recovery::join::Sources;
+
+/// Those of `nodes` whose paths are good, or all of them if none is. A bad path may be the only one left.
+fn prefer(nodes: ReplicaSet, is_good: impl Fn(ReplicaId) -> bool) -> ReplicaSet {
+    Some(nodes.filter(is_good)).filter(|good| !good.is_empty()).unwrap_or(nodes)
+}
 
 impl Node {
     /// Once a slot.
@@ -18,6 +23,7 @@ impl Node {
         self.measure_commit();
         let is_disk_late = self.shard_state.copy().is_some_and(|copy| copy.log().disk_is_late(&self.cx));
         self.peers.judge_paths(&self.cx, is_disk_late);
+        self.reconfiguration.pass_over(self.standbys_to_pass_over());
         self.sick_replica = self.replica_of_sick_site().filter(|_| self.hears_router_of_own_site());
     }
 
@@ -58,10 +64,18 @@ impl Node {
         self.cx.timing.hung + self.cx.timing.ping_spacing * self.cx.grid().size() as u32
     }
 
-    /// Leaves out the `sources` to which the path is poor, unless they are the only ones. A stream waits long for each lost packet.
+    /// The standbys whose paths have yet to pass their trials, if that of another has.
+    fn standbys_to_pass_over(&self) -> ReplicaSet {
+        let standbys = self.standbys(|_| true) - self.member_set();
+        standbys - prefer(standbys, |it| self.has_working_path_to(it))
+    }
+
+    /// Leaves out the `sources` to which the path is poor or loses calls, unless they are the only ones. A stream waits long for
+    /// each lost packet.
     pub(super) fn with_sound_paths(&self, sources: Sources) -> Sources {
-        let sound = sources.nodes - self.peers.with_path(..=Verdict::Poor);
-        if sound.is_empty() { sources } else { Sources { nodes: sound, ..sources } }
+        let is_sound =
+            |it| !self.peers.with_path(..=Verdict::Poor).contains(it) && !self.paths.loses_calls(it);
+        Sources { nodes: prefer(sources.nodes, is_sound), ..sources }
     }
 
     /// That to its farthest peer, or to a quorum of the voters if that is longer.

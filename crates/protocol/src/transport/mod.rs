@@ -5,6 +5,7 @@ pub mod datagram;
 pub(crate) mod link;
 mod pace;
 pub(crate) mod paths;
+mod ranking;
 pub(crate) mod routers;
 pub mod session;
 mod split_news;
@@ -12,6 +13,7 @@ mod trial;
 
 pub use link::Message;
 pub use pace::{SessionPace, batches_for_a_replica};
+pub use ranking::Ranking;
 pub use split_news::SplitNews;
 pub use trial::Trial;
 

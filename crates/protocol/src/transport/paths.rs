@@ -6,7 +6,8 @@
 //! sender thus falls silent, a bad receiver hears nobody, and the ordinary failure detector handles both.
 //!
 //! Between a replica and a standby there is no link to show that. So each end [tries](super::Trial) the path with a *probe*, a padded
-//! heartbeat after an ordinary one, and the standby also makes a call. The receipt says which of the two heartbeats was the last to arrive.
+//! heartbeat after an ordinary one, and with a call. The receipt says which of the two heartbeats was the last to arrive.
+//! Every choice of a witness or a source prefers the paths that pass, and rules out none.
 
 use std::collections::BTreeMap;
 
@@ -18,14 +19,15 @@ use super::trial::{MOST_LOSSES, Trial};
 use crate::context::Context;
 use crate::{CallId, CopyRequest};
 
+/// A stream makes up for losses by itself. But the first call may have gone to one that had been closed.
+const LOSSES_FOR_A_CALL: u32 = MOST_LOSSES / 2;
+
 #[derive(Clone, Copy, Default)]
 struct Path {
     sent: u64,
     frame_ended_at: Moment,
     /// The number of the first padded datagram, until the receiver has seen one.
     doubted_from: Option<u64>,
-    /// Whether the trial of datagrams has ever failed, in any life of the other end.
-    has_lost_probes: bool,
     trials: Trials,
 }
 
@@ -35,14 +37,15 @@ struct Trials {
     /// The number of the probe that awaits its receipt, and whether the heartbeat before it has had one.
     probe: Option<(u64, bool)>,
     calls: Trial,
-    call: Option<CallId>,
-    /// The length of the other end's probes, if this end's own have been lost.
-    fitting_bytes: Option<usize>,
+    /// The call that awaits its reply, and when it was made.
+    call: Option<(CallId, Moment)>,
 }
 
 #[derive(Default)]
 pub struct Paths {
     paths: BTreeMap<ReplicaId, Path>,
+    /// The length of the last probe from each spare, in whichever of its lives.
+    probe_bytes: BTreeMap<ReplicaId, usize>,
     /// The nodes that are due a frame.
     pub due: ReplicaSet,
     /// The node that is due a probe, before any other datagram.
@@ -92,7 +95,6 @@ impl Paths {
             // A receipt that skips both heartbeats says nothing.
             _ => {}
         }
-        path.has_lost_probes |= datagrams.has_failed();
     }
 
     /// Has a probe follow the frame that `node` has just been sent, if it is time for one.
@@ -103,37 +105,38 @@ impl Paths {
         }
     }
 
-    /// Takes a probe of so many `bytes` from a standby. If this end's own have been lost, the standby may have been given a lower `mtu`.
-    /// Only a replica goes by this, so two ends never copy a length from each other.
-    pub fn handle_probe(&mut self, standby: ReplicaId, bytes: impl FnOnce() -> usize) {
-        let path = self.paths.entry(standby).or_default();
-        if path.has_lost_probes {
-            path.trials.fitting_bytes = Some(bytes().max(MIN_DATAGRAM_BYTES));
-        }
+    /// Takes a probe of so many `bytes` from a standby, whose process may have been given a lower `mtu`. Only a replica goes by this,
+    /// so two ends never copy a length from each other.
+    pub fn handle_probe(&mut self, standby: ReplicaId, bytes: usize) {
+        self.probe_bytes.insert(standby.as_replica(), bytes.max(MIN_DATAGRAM_BYTES));
     }
 
     /// The length of a datagram to `node`, whose route is said to carry `most`.
     pub fn fit(&self, node: ReplicaId, most: usize) -> usize {
-        self.paths.get(&node).and_then(|path| path.trials.fitting_bytes).map_or(most, |it| it.min(most))
+        self.probe_bytes.get(&node.as_replica()).map_or(most, |&bytes| bytes.min(most))
     }
 
     /// Calls `node`, if it is time to. It asks for an epoch that nobody is in, so the reply costs nothing.
     pub fn try_call(&mut self, cx: &mut Context, node: ReplicaId) {
         let trials = &mut self.paths.entry(node).or_default().trials;
+        if trials.call.take_if(|(_, made)| cx.since(*made) > cx.timing.call_overdue).is_some() {
+            trials.calls.lose(LOSSES_FOR_A_CALL);
+        }
         if trials.call.is_none() && trials.calls.begin(cx.awake, &cx.timing) {
             let request = CopyRequest::Entries { epoch: Epoch(u64::MAX), has: Slot(0), after: Slot(0) };
-            trials.call = Some(cx.call(node, request));
+            trials.call = Some((cx.call(node, request), cx.awake));
         }
     }
 
     /// Takes the end of any call.
     pub fn handle_reply(&mut self, call: CallId, has_reply: bool) {
         let mut all = self.paths.iter_mut().map(|(&node, path)| (node, &mut path.trials));
-        let Some((node, trials)) = all.find(|(_, it)| it.call == Some(call)) else { return };
+        let Some((node, trials)) = all.find(|(_, it)| it.call.is_some_and(|(id, _)| id == call)) else {
+            return;
+        };
         trials.call = None;
         if !has_reply {
-            // A stream makes up for losses by itself. But the first call may have gone to one that had been closed.
-            return trials.calls.lose(MOST_LOSSES / 2);
+            return trials.calls.lose(LOSSES_FOR_A_CALL);
         }
         if !trials.calls.has_passed() {
             self.due = self.due.with(node);
@@ -156,7 +159,13 @@ impl Paths {
         self.paths.get(&node).is_some_and(|path| path.trials.datagrams.has_passed())
     }
 
-    pub fn carries_calls(&self, node: ReplicaId) -> bool {
-        self.paths.get(&node).is_some_and(|path| path.trials.calls.has_passed())
+    /// Whether both trials from this end have passed.
+    pub fn has_passed(&self, node: ReplicaId) -> bool {
+        self.carries_long_datagrams(node) && self.paths[&node].trials.calls.has_passed()
+    }
+
+    /// Whether the last calls to `node` have all failed.
+    pub fn loses_calls(&self, node: ReplicaId) -> bool {
+        self.paths.get(&node).is_some_and(|path| path.trials.calls.has_failed())
     }
 }

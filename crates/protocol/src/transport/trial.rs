@@ -1,7 +1,8 @@
 //! A repeated test of an idle path.
 //!
 //! Heartbeats are short, and pass where batches or calls would not. So a path is tried now and then with what service would send
-//! over it. The outcome is for the operator's commands and alerts. No epoch depends on it, as a bad path may be the only one left.
+//! over it. The outcome is for the operator's commands and alerts, and ranks witnesses and sources. It rules out none, as a bad path may be
+//! the only one left.
 
 use types::Moment;
 

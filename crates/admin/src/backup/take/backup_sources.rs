@@ -2,7 +2,7 @@
 //!
 //! A replica whose reply is slow is left for the next, which may be faster. Once all have had their turn the time for a reply
 //! doubles, so the backup ends up with about the fastest, however slow that is. One whose replies come in time, but that falls behind
-//! its log, is left as [`Paces`] says.
+//! its log, is left as [`Ranking`] says.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use config::{Address, Cluster};
 use net::{Link, Terms};
+use protocol::transport::Ranking;
 use protocol::{BackupReadRequest, CopyReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
@@ -20,7 +21,6 @@ use types::{Entry, HashKey, Scope, Settings, ShardId, Slot, Split, UnixTime};
 
 use super::Limits;
 use super::outage::Outage;
-use super::paces::Paces;
 use crate::backup::BackupError;
 
 /// Committed entries, and whether they are all that there were.
@@ -43,7 +43,7 @@ pub struct BackupSources {
     /// The time for a reply, before any has been slow.
     first_patience: Duration,
     slow_calls: u32,
-    paces: Paces<String>,
+    ranking: Ranking<String>,
     slow_turns: usize,
     began: Instant,
     splits: BTreeSet<Split>,
@@ -82,7 +82,7 @@ impl BackupSources {
             next_call: Instant::now(),
             first_patience: PEER_TERMS.timeout,
             slow_calls: 0,
-            paces: Paces::new(),
+            ranking: Ranking::default(),
             slow_turns: 0,
             began: Instant::now(),
             splits: BTreeSet::new(),
@@ -208,11 +208,11 @@ impl BackupSources {
     fn weigh(&mut self, range: &LogRange) {
         let name = self.name().to_owned();
         let Some(last) = range.entries.last().filter(|_| !range.is_level) else {
-            return self.paces.note_level(&name);
+            return self.ranking.note_level(&name);
         };
         let others = self.replicas.iter().skip(1).map(|(other, _)| other.clone());
         if let Some(better) =
-            self.paces.note_behind(&name, self.began.elapsed(), last.slot_time - UnixTime(0), others)
+            self.ranking.note_behind(&name, self.began.elapsed(), last.slot_time - UnixTime(0), others)
         {
             tracing::info!("{name} falls behind its own log, so the copy goes on from {better}");
             self.turn_to(&better);

@@ -13,7 +13,6 @@
 mod backup_sources;
 mod copier;
 mod outage;
-mod paces;
 mod parts;
 
 use std::cell::RefCell;

@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot};
+use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot, UnixTime};
 
+use super::choice::SourceChoice;
 use super::pipeline::{Arrival, Pipeline};
-use super::{Sources, choose_source, time_left};
+use super::{Sources, time_left};
 use crate::context::Context;
 use crate::membership::trim::{Mark, still_counts};
 use crate::ordering::replica::MAX_THROTTLE;
@@ -50,8 +51,7 @@ impl Fetched {
 }
 
 pub struct CatchUp {
-    source: Option<ReplicaId>,
-    last_source: ReplicaId,
+    source: SourceChoice,
     /// The sources that have said that they lack the next entry.
     lacking: ReplicaSet,
     pipeline: Pipeline,
@@ -80,8 +80,7 @@ pub struct CatchUp {
 impl CatchUp {
     pub fn new(cx: &Context, source: Option<ReplicaId>) -> Self {
         Self {
-            source,
-            last_source: cx.me(),
+            source: SourceChoice::new(cx, source),
             lacking: ReplicaSet::EMPTY,
             pipeline: Pipeline::default(),
             source_seen: cx.awake,
@@ -100,7 +99,7 @@ impl CatchUp {
     }
 
     pub fn source(&self) -> Option<ReplicaId> {
-        self.source
+        self.source.current()
     }
 
     pub fn lacking(&self) -> ReplicaSet {
@@ -150,13 +149,14 @@ impl CatchUp {
         self.append_fetched(cx, log, configuration);
         // One range is applied while the next goes into the log. The others wait in the pipeline.
         let is_behind = log.next_to_settle().is_some() && log.tail_bytes() > 2 * cx.log_range_bytes();
-        if let Some(source) = self.source.filter(|_| self.fetched.entries.is_empty() && !is_behind)
+        if let Some(source) = self.source().filter(|_| self.fetched.entries.is_empty() && !is_behind)
             && let Some(arrival) = self.pipeline.take(cx, epoch, log.end().slot)
         {
             self.handle_arrival(cx, log, source, arrival)?;
+            self.weigh_source(cx, sources);
             self.append_fetched(cx, log, configuration);
         }
-        self.level_at = self.level_at.filter(|_| self.source.is_none_or(|it| !partial.contains(it)));
+        self.level_at = self.level_at.filter(|_| self.source().is_none_or(|it| !partial.contains(it)));
         if self.fetched.entries.is_empty() && self.has_little_to_apply(cx, log) {
             self.applied_level_at = self.level_at;
         } else if Bug::BusyJoinerNotReady.is_planted() {
@@ -164,17 +164,20 @@ impl CatchUp {
         }
 
         // Source and joiner never learn of an epoch at the same instant, so a short absence is no reason to part.
-        if self.pipeline.is_overdue(cx) || cx.since(self.source_seen) > cx.timing.settle {
+        let is_overdue = |call| self.source.is_overdue(cx, sources, call, cx.timing.range_overdue);
+        if self.pipeline.awaited().any(is_overdue) || cx.since(self.source_seen) > cx.timing.settle {
             self.leave_source(cx);
         }
         // But if it has nothing more to give and another has, a change of epoch may be waiting.
-        let is_passed_over = self.source.is_some_and(|it| !sources.contains(it)) && !sources.is_empty();
+        let is_passed_over = self.source().is_some_and(|it| !sources.contains(it)) && !sources.is_empty();
         if is_passed_over && (Slot(1)..=log.end().slot).contains(&self.fetched.source_durable) {
-            self.source = None;
+            self.source.release();
             self.pipeline.clear();
         }
-        self.source = self.source.or_else(|| choose_source(None, self.last_source, sources));
-        if let Some(source) = self.source.filter(|&source| sources.contains(source)) {
+        if self.source().is_none() {
+            self.source.choose(sources);
+        }
+        if let Some(source) = self.source().filter(|&source| sources.contains(source)) {
             self.source_seen = cx.awake;
             if self.fetched.entries.is_empty() && self.next_call <= cx.awake {
                 self.pipeline.ask_next(cx, source, epoch, log.end().slot);
@@ -198,9 +201,19 @@ impl CatchUp {
         log.commit(self.fetched.committed);
     }
 
+    /// Turns to a better source, if the one that has just brought a range is slower than its log.
+    fn weigh_source(&mut self, cx: &Context, sources: ReplicaSet) {
+        let Some(last) = self.fetched.entries.back() else { return };
+        if last.point.slot >= self.fetched.source_durable {
+            self.source.note_level();
+        } else if self.source.note_behind(cx, sources, last.slot_time - UnixTime(0)) {
+            self.pipeline.clear();
+        }
+    }
+
     fn leave_source(&mut self, cx: &Context) {
-        if let Some(source) = self.source.take() {
-            (self.last_source, self.next_call) = (source, cx.awake + cx.timing.slot * 5);
+        if self.source.leave() {
+            self.next_call = cx.awake + cx.timing.slot * 5;
         }
         self.pipeline.clear();
     }
@@ -307,14 +320,14 @@ impl CatchUp {
     }
 
     pub fn progress(&self, cx: &Context, log: &ShardLog) -> Progress {
-        let stage = match self.source {
+        let stage = match self.source() {
             None => Stage::Waiting,
             Some(_) if self.is_ready(cx) => Stage::Ready,
             Some(_) => Stage::CatchingUp,
         };
         Progress {
             stage,
-            source: self.source.map(|source| cx.node(source)),
+            source: self.source().map(|source| cx.node(source)),
             bytes_done: self.fetched_bytes,
             bytes_left: self.fetched.lag_bytes,
             lag_slots: self.fetched.source_durable.0.saturating_sub(log.settled().point.slot.0),

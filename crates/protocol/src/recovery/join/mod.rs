@@ -9,6 +9,7 @@
 
 mod backlog;
 mod catch_up;
+mod choice;
 mod feed_copy;
 mod followers;
 mod pipeline;
@@ -18,7 +19,7 @@ mod spare_rate;
 
 use std::time::Duration;
 
-use types::{ReplicaId, ReplicaSet};
+use types::ReplicaSet;
 
 pub use catch_up::{CatchUp, CatchUpFailure};
 pub use rebuild::{Rebuild, Shortage};
@@ -30,13 +31,6 @@ pub struct Sources {
     pub nodes: ReplicaSet,
     /// Those that have only an old part of the log, so that a joiner which is level with one has not caught up.
     pub partial: ReplicaSet,
-}
-
-/// Keeps `current` if it is among the `sources`. Otherwise takes the next one after `last`, so that a
-/// source that fails is not asked again before the others.
-pub fn choose_source(current: Option<ReplicaId>, last: ReplicaId, sources: ReplicaSet) -> Option<ReplicaId> {
-    let next = || sources.iter().find(|&node| node > last).or(sources.iter().next());
-    current.filter(|&node| sources.contains(node)).or_else(next)
 }
 
 /// The rate of a copy that would go at `bytes_per_s`, once its source has had to let go of so many earlier attempts.

@@ -42,7 +42,6 @@ pub struct Pipeline {
     /// What it last said about the lag.
     lag_bytes: u64,
     pace: Pace,
-    has_left_source: bool,
 }
 
 impl Pipeline {
@@ -98,42 +97,14 @@ impl Pipeline {
         Some(Arrival { reply, at, is_stale: call.epoch != epoch })
     }
 
-    /// Whether to leave the source. The first is left even if it is merely slow, as another may be faster.
-    pub fn is_overdue(&mut self, cx: &Context) -> bool {
-        let wait = |call: &Call| {
-            if self.has_left_source { cx.silence_of(call.id, call.made) } else { cx.since(call.made) }
-        };
-        let is_overdue =
-            self.calls.iter().any(|call| call.ended.is_none() && wait(call) > cx.timing.hung * 2);
-        self.has_left_source |= is_overdue;
-        is_overdue
+    /// The calls that have yet to end, and when each was made.
+    pub fn awaited(&self) -> impl Iterator<Item = (CallId, Moment)> {
+        self.calls.iter().filter(|call| call.ended.is_none()).map(|call| (call.id, call.made))
     }
 
     /// Gives up every call. Their replies will be ignored.
     pub fn clear(&mut self) {
         self.calls.clear();
         self.starts.clear();
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_the_first_source_is_left_while_its_reply_keeps_coming() {
-        let (mut cx, mut pipeline) = (Context::example(), Pipeline::default());
-        let left_after = [(); 2].map(|()| {
-            pipeline.clear();
-            pipeline.ask_next(&mut cx, ReplicaId(1), Epoch(1), Slot(0));
-            (1..100).find(|&second| {
-                cx.awake = cx.awake + cx.timing.hung;
-                if second <= 60 {
-                    cx.note_reply_progress(pipeline.calls[0].id);
-                }
-                pipeline.is_overdue(&cx)
-            })
-        });
-        assert_eq!(left_after, [Some(3), Some(63)]);
     }
 }

@@ -15,8 +15,9 @@ use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
+use super::choice::SourceChoice;
 use super::feed_copy::{FeedCopy, FeedEnds};
-use super::{CatchUp, choose_source, hurried, time_left};
+use super::{CatchUp, hurried, time_left};
 use crate::context::{Context, Pace};
 use crate::membership::keep;
 use crate::ordering::replica::{MAX_THROTTLE, Replica};
@@ -83,8 +84,7 @@ pub struct Shortage {
 pub struct Rebuild {
     step: Step,
     kept: Option<Kept>,
-    source: Option<ReplicaId>,
-    last_source: ReplicaId,
+    source: SourceChoice,
     next_call: Moment,
     pace: Pace,
     /// How often a source let go of its checkpoint before all of it was here.
@@ -134,8 +134,7 @@ impl Rebuild {
         Self {
             step,
             kept: None,
-            source,
-            last_source: cx.me(),
+            source: SourceChoice::new(cx, source),
             next_call: cx.awake,
             pace,
             replicas_lost: 0,
@@ -154,7 +153,7 @@ impl Rebuild {
 
     /// How the node goes on once its folder is loaded.
     pub fn catch_up(&self, cx: &Context) -> CatchUp {
-        let mut catch_up = CatchUp::new(cx, self.source);
+        let mut catch_up = CatchUp::new(cx, self.source());
         catch_up.copies_at_stake = self.replicas_lost.saturating_add(1);
         catch_up
     }
@@ -204,7 +203,7 @@ impl Rebuild {
     }
 
     pub fn source(&self) -> Option<ReplicaId> {
-        self.source
+        self.source.current()
     }
 
     /// Copying must converge, so a joiner that keeps outlasting its source's log slows the sequencers down.
@@ -250,12 +249,10 @@ impl Rebuild {
             }
             return;
         }
-        let has_source = self.source.is_some_and(|source| sources.contains(source));
-        // The first source is left even if it is merely slow, as another may be faster.
-        let may_do_better = self.last_source == cx.me() && sources.len() > 1;
-        let is_overdue = |call: CallId, made: Moment| {
-            (if may_do_better { cx.since(made) } else { cx.silence_of(call, made) }) > cx.timing.hung * 5
-        };
+        let source = self.source().filter(|&source| sources.contains(source));
+        let has_source = source.is_some();
+        let is_overdue =
+            |call, made| self.source.is_overdue(cx, sources, (call, made), cx.timing.call_overdue);
         match &mut self.step {
             Step::SettingAside(_) if cx.jobs_in_flight > 0 => {}
             Step::SettingAside(end) => {
@@ -276,8 +273,10 @@ impl Rebuild {
                 self.start_over(cx)
             }
             Step::Asking(call @ None) if self.next_call <= cx.awake => {
-                self.source = choose_source(self.source, self.last_source, sources);
-                *call = self.source.map(|source| (cx.call(source, CopyRequest::Checkpoint), cx.awake));
+                *call = self
+                    .source
+                    .choose(sources)
+                    .map(|source| (cx.call(source, CopyRequest::Checkpoint), cx.awake));
             }
             // The source has moved on. Behind its checkpoint, this epoch's members would seem to have forked.
             Step::Offered(checkpoint)
@@ -306,7 +305,7 @@ impl Rebuild {
                 self.start_over(cx)
             }
             Step::Feeding(_, feed) if has_source => {
-                feed.advance(cx, self.source.expect("it has a source"), configuration.epoch)
+                feed.advance(cx, source.expect("it has a source"), configuration.epoch)
             }
             // It may be serving its feed, and what comes next runs alone.
             Step::Copying(copying) if copying.missing.is_empty() && cx.jobs_in_flight > 0 => {}
@@ -332,7 +331,7 @@ impl Rebuild {
             // A source that falls silent is only left for another. If it was merely paused, the replica goes on.
             Step::Feeding(..) | Step::Copying(_) if !has_source && !sources.is_empty() => self.start_over(cx),
             Step::Copying(copying) => {
-                let Some(source) = self.source.filter(|_| has_source) else { return };
+                let Some(source) = source else { return };
                 let tuning = cx.config.tuning;
                 while copying.calls.len() < tuning.copy_streams.into()
                     && cx.jobs_in_flight < tuning.copy_streams.into()
@@ -400,11 +399,11 @@ impl Rebuild {
 
     /// Takes nothing more from its source, not even what that has already sent.
     pub fn leave_source(&mut self, cx: &Context) {
-        if self.is_replacing_folder() { self.source = None } else { self.start_over(cx) }
+        if self.is_replacing_folder() { self.source.release() } else { self.start_over(cx) }
     }
 
     fn start_over(&mut self, cx: &Context) {
-        self.last_source = self.source.take().unwrap_or(self.last_source);
+        self.source.leave();
         self.next_call = cx.awake + cx.timing.slot * 10;
         self.step = Step::Asking(None);
     }
@@ -466,7 +465,7 @@ impl Rebuild {
             (Done::Cleared { present }, Step::Clearing(checkpoint)) => {
                 let mut missing: BTreeSet<PartId> = checkpoint.parts.iter().copied().collect();
                 let reused = present.iter().filter(|id| missing.remove(id)).map(|id| id.bytes()).sum();
-                if let Some(source) = self.source {
+                if let Some(source) = self.source.current() {
                     let (slot, bytes) = (checkpoint.image.applied.slot, checkpoint.bytes());
                     cx.tell(Event::Copying { from: cx.name(source), slot, bytes, reused });
                 }
@@ -492,7 +491,7 @@ impl Rebuild {
     pub fn progress(&self, cx: &Context) -> Progress {
         let at = |stage| Progress {
             stage,
-            source: self.source.map(|source| cx.node(source)),
+            source: self.source().map(|source| cx.node(source)),
             ..Progress::default()
         };
         match &self.step {

@@ -1,7 +1,7 @@
-//! Choosing among the sources of one log: a source that is slower than the log is left for the best of the others.
+//! Choosing among the sources of one log or checkpoint. Joiners and backups both go by this.
 //!
-//! A source's *pace* is how much of the log's time it brings in a second. One that has not been tried counts as the best, and no source is
-//! ever ruled out. This does no I/O and knows nothing of backups, so any reader of a log can use it.
+//! A source that fails, or is slower than the log, is left for the best of the others. A source's *speed* is how much of the log's
+//! time it brings in a second. One that has not been tried counts as the best, one that has failed as the worst, and none is ever ruled out.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -13,16 +13,37 @@ const WORTH_A_CHANGE: f64 = 1.25;
 
 /// What each source did when it was last behind.
 #[derive(Debug)]
-pub struct Paces<S> {
+pub struct Ranking<S> {
     /// Those that were slower than the log.
     slow: BTreeMap<S, f64>,
     /// The source that is behind, since when, and the log's time that it had reached then.
     trial: Option<(S, Duration, Duration)>,
 }
 
-impl<S: Clone + Ord> Paces<S> {
-    pub fn new() -> Self {
+impl<S> Default for Ranking<S> {
+    fn default() -> Self {
         Self { slow: BTreeMap::new(), trial: None }
+    }
+}
+
+impl<S: Clone + Ord> Ranking<S> {
+    fn speed(&self, source: &S) -> f64 {
+        self.slow.get(source).copied().unwrap_or(f64::INFINITY)
+    }
+
+    /// The first of the fastest.
+    pub(crate) fn best(&self, sources: impl IntoIterator<Item = S>) -> Option<S> {
+        sources.into_iter().min_by(|one, other| self.speed(other).total_cmp(&self.speed(one)))
+    }
+
+    /// The one of the `others` that is worth leaving a source of this `speed` for, if any.
+    pub(crate) fn better_than(&self, speed: f64, others: impl IntoIterator<Item = S>) -> Option<S> {
+        self.best(others).filter(|best| self.speed(best) > speed * WORTH_A_CHANGE)
+    }
+
+    pub(crate) fn note_failure(&mut self, source: S) {
+        self.slow.insert(source, 0.0);
+        self.trial = None;
     }
 
     /// Notes that `source` has brought all of its log.
@@ -42,16 +63,14 @@ impl<S: Clone + Ord> Paces<S> {
         self.trial.take_if(|(tried, ..)| tried != source);
         let &mut (_, since, from) = self.trial.get_or_insert((source.clone(), now, reached));
         let lasted = Some(now - since).filter(|&it| it >= TIME_TO_GAIN)?;
-        let pace = reached.saturating_sub(from).div_duration_f64(lasted);
+        let speed = reached.saturating_sub(from).div_duration_f64(lasted);
         self.trial = Some((source.clone(), now, reached));
-        if pace >= 1.0 {
+        if speed >= 1.0 {
             self.slow.remove(source);
             return None;
         }
-        self.slow.insert(source.clone(), pace);
-        let paces = others.into_iter().map(|it| (self.slow.get(&it).copied().unwrap_or(f64::INFINITY), it));
-        let (best, other) = paces.min_by(|one, other| other.0.total_cmp(&one.0))?;
-        (best > pace * WORTH_A_CHANGE).then_some(other)
+        self.slow.insert(source.clone(), speed);
+        self.better_than(speed, others)
     }
 }
 
@@ -59,17 +78,17 @@ impl<S: Clone + Ord> Paces<S> {
 mod tests {
     use super::*;
 
-    /// The sources that a reader uses in ten minutes, if it begins far behind with the first, and each brings the log at its `pace`.
-    fn sources_used(paces: &[f64]) -> Vec<usize> {
-        let (mut policy, mut used, mut reached) = (Paces::new(), vec![0], Duration::ZERO);
+    /// The sources that a reader uses in ten minutes, if it begins far behind with the first, and each brings the log at its `speed`.
+    fn sources_used(speeds: &[f64]) -> Vec<usize> {
+        let (mut policy, mut used, mut reached) = (Ranking::default(), vec![0], Duration::ZERO);
         for now in (0..600).map(Duration::from_secs) {
             let source = *used.last().unwrap();
-            reached += Duration::from_secs_f64(paces[source]);
+            reached += Duration::from_secs_f64(speeds[source]);
             used.extend(policy.note_behind(
                 &source,
                 now,
                 reached,
-                (0..paces.len()).filter(|&it| it != source),
+                (0..speeds.len()).filter(|&it| it != source),
             ));
         }
         used
