@@ -8,6 +8,6 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Cause.** It turns to the next replica, and only the first source is on trial.
 
-**Fix.** Every source is on trial whenever it is behind, and one that is slower than the log is left for the best of the others. An untried source counts as the best. The rule is in `admin/src/backup/take/paces.rs`, which does no I/O, and the copier's own trial is gone. The copy keeps the log that it has when it turns.
+**Fix.** Every source is on trial whenever it is behind, and one that is slower than the log is left for the best of the others. An untried source counts as the best. The rule is in `protocol/src/transport/ranking.rs`, which does no I/O, and the copier's own trial is gone. The copy keeps the log that it has when it turns.
 
 **Tests.** `backup/backup_turns_from_one_slow_replica_to_another.py`, which CI skips as it demands a rate, and `slow_sources_are_tried_once_each_on_the_way_to_a_sound_one`.

@@ -1,6 +1,6 @@
 # A witness that restarts is sent long datagrams again
 
-Severity: stall. Status: open. Date: 2027-01-09.
+Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Who found it.** An independent test of [the cure for a wrong MTU](restart-cannot-cure-a-wrong-mtu.md).
 
@@ -8,6 +8,6 @@ Severity: stall. Status: open. Date: 2027-01-09.
 
 **Cause.** By reading, a replica forgets the shorter length when the spare restarts, and the spare can be named again before it has sent a probe.
 
-**Fix.** None was built. The runbook gives every node the lower `mtu`, which avoids it.
+**Fix.** A replica keeps the length of each spare's last probe [across that spare's restarts](../decisions/ranking-paths.md), and sends it nothing longer.
 
-**Tests.** `network/restarted_witness_is_sent_long_datagrams_again.py` is expected to fail. CI skips it, as it is a race.
+**Tests.** `network/restarted_witness_is_sent_long_datagrams_again.py`. CI skips it, as it is a race.
