@@ -16,4 +16,4 @@ makes up `min_copies` with the witnesses. Plans shun the replica that was cut of
 
 **What failed.** At first both replicas waited for the same time. When the router died, the joiner could then seem the better one for a moment, and took over in vain.
 
-**Limit.** A cluster of one shard without routers has no router to ask. Its gateways call the member replica themselves, and no node can see that they do not get through.
+A cluster of one shard without routers has no router to ask, and [goes by its gateways](gateways-cannot-reach-the-only-replica.md).

@@ -134,6 +134,8 @@ pub struct Timing {
     pub between_trials: Duration,
     /// The least time between two requests to an arbiter that does not reply (10 ms).
     pub arbiter_retry: Duration,
+    /// A node that no gateway has called for this long is out of their reach (3 s). Each tests an idle connection every second.
+    pub no_gateways: Duration,
     /// A replica wants a successor for this long after it was last asked to (15 s).
     pub successor: Duration,
     /// The replicas of a shard that comes from a split send a frame this often to each standby that they do not hear (500 ms).
@@ -261,6 +263,7 @@ impl Timing {
             rest_between_reads: millis(5_000) * settings.idle_call_spacing(),
             between_trials: millis(1_000) * settings.idle_call_spacing(),
             arbiter_retry: slot * 10,
+            no_gateways: millis(3_000),
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,

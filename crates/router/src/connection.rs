@@ -272,7 +272,10 @@ impl<C: Cipher> Connection<C> {
             (ToNode::Requests(requests), true) => {
                 self.admission.admit(requests, &mut self.response_batch, intake)
             }
-            (ToNode::Ping, true) => self.owes_pong = true,
+            (ToNode::Ping, true) => {
+                intake.shared.counters.pings.add(1);
+                self.owes_pong = true;
+            }
             _ => return Err(Malformed("a hello must come first, and once").into()),
         }
         Ok(())

@@ -97,6 +97,11 @@ impl Controller {
         Some((shard, self.shared.holders.top_senders(shard, Period::at(now, &self.shared.config))))
     }
 
+    /// How many batches and pings gateways have sent.
+    pub(crate) fn signs_of_gateways(&self) -> u64 {
+        self.shared.counters.messages.get() + self.shared.counters.pings.get()
+    }
+
     /// The time between a gateway's send windows, as of the last [`advance`](Self::advance).
     pub fn period(&self) -> Duration {
         self.shared.period()

@@ -105,7 +105,7 @@ impl Process {
     }
 
     /// Tells the half of the router that faces the gateways what has been heard of the shards' memory for IDs, and
-    /// hears from it who sends most. `in_use` is the cluster's version, if the driver has learned that.
+    /// hears from it whether gateways call, and who sends most. `in_use` is the cluster's version, if the driver has learned that.
     pub fn inform(&mut self, controller: &mut Controller, in_use: Option<Version>) {
         let of_shard = self.replica().and_then(Node::configuration).map(|it| it.version);
         if let Some(version) = in_use.max(of_shard) {
@@ -121,6 +121,9 @@ impl Process {
             .for_each(|(shard, crowd)| controller.set_crowd(shard, crowd, routers));
         for (shard, latency) in self.forwarder.take_least_latencies() {
             controller.set_least_latency(shard, latency);
+        }
+        if let Some(replica) = self.replica_mut() {
+            replica.note_signs_of_gateways(controller.signs_of_gateways());
         }
         controller.set_ledger_millis(self.forwarder.ledger_millis());
         if let Some((shard, senders)) = controller.poll_top_senders() {

@@ -87,6 +87,7 @@ pub struct Counters {
     pub connections: Counter,
     pub connections_ever: Counter,
     pub messages: Counter,
+    pub pings: Counter,
     pub requests: Counter,
     pub writes: Counter,
     pub overloaded: Counter,

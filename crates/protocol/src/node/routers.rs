@@ -104,11 +104,26 @@ impl Node {
         is_ending && has_routers && reached_at.is_none_or(|at| at <= self.whole_at)
     }
 
-    /// Whether it is a replica that only witnesses link to another, and that no router elsewhere has answered for long.
+    /// Whether it is a replica that only witnesses link to another, and that requests have long had no way to. They come from
+    /// routers elsewhere, or in a cluster without those, from the gateways themselves.
     ///
-    /// A joiner says so first, so that it does not seem the better replica when the routers themselves have died.
+    /// A joiner says so first, so that it does not seem the better replica when all of those have died.
     pub(super) fn is_cut_off(&self) -> bool {
-        self.is_unanswered_for(self.cx.timing.hung / if self.is_member() { 1 } else { 2 })
+        let (cx, haste) = (&self.cx, if self.is_member() { 1 } else { 2 });
+        if self.has_routers() {
+            return self.is_unanswered_for(cx.timing.hung / haste);
+        }
+        let is_silent = self
+            .requests
+            .routers
+            .gateways_heard_at()
+            .is_none_or(|at| cx.since(at) > cx.timing.no_gateways / haste);
+        is_silent && !cx.is_witness() && self.is_linked_by_witness()
+    }
+
+    /// Takes a count that rises whenever a gateway sends anything to the router in this process.
+    pub fn note_signs_of_gateways(&mut self, count: u64) {
+        self.requests.routers.note_signs_of_gateways(&self.cx, count);
     }
 
     fn is_unanswered_for(&self, span: Duration) -> bool {

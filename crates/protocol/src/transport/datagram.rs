@@ -164,7 +164,7 @@ pub struct Report {
     pub can_replace: bool,
     /// Whether it is a replica that wants a recruit for its own place, so that it can leave without taking a copy away.
     pub wants_successor: bool,
-    /// Whether it is a replica that only witnesses link to another, and that no router has answered for long.
+    /// Whether it is a replica that only witnesses link to another, and that requests have long had no way to.
     pub is_cut_off: bool,
     /// The newest version that it knows to be in use. Its process can no longer go back to a program that lacks that.
     pub version: Version,

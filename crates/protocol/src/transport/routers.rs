@@ -78,6 +78,8 @@ pub struct Routers {
     reached_at: Option<Moment>,
     /// When one last showed that its longest datagrams arrive.
     padding_heard_at: Option<Moment>,
+    /// How often gateways have shown that they reach this process, and when one last did.
+    signs_of_gateways: (u64, Option<Moment>),
     /// The numbers of the attempts that have come since the last `advance`.
     pub new_attempts: Vec<u64>,
 }
@@ -89,6 +91,16 @@ impl Routers {
 
     pub fn heard_at(&self, router: NodeId) -> Option<Moment> {
         self.all.get(&router).map(|it| it.heard_at)
+    }
+
+    pub fn note_signs_of_gateways(&mut self, cx: &Context, count: u64) {
+        if count != self.signs_of_gateways.0 {
+            self.signs_of_gateways = (count, Some(cx.awake));
+        }
+    }
+
+    pub fn gateways_heard_at(&self) -> Option<Moment> {
+        self.signs_of_gateways.1
     }
 
     /// The routers on their own that it has heard within `span`.

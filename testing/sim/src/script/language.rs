@@ -202,6 +202,8 @@ pub enum ProcessEvent {
 pub enum NetworkEvent {
     /// Nothing passes.
     Cut { from: String, to: String },
+    /// Nothing from any gateway reaches the node, until the cluster recovers.
+    CutGateways { node: String },
     /// Datagrams are lost, while calls still pass.
     Drop {
         from: String,

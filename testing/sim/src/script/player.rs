@@ -266,6 +266,7 @@ impl<'a> Player<'a> {
         use NetworkEvent::*;
         match event {
             Cut { from, to } => self.change_links(from, to, |link| link.is_cut = true),
+            CutGateways { node } => self.named(node).iter().for_each(|it| self.world.cut_from_gateways(it)),
             Drop { from, to, over, in_a_row } => self
                 .change_links(from, to, |link| (link.drops_over, link.drops_in_a_row) = (*over, *in_a_row)),
             Bursts { node, length, every } => self.named(node).iter().for_each(|node| {

@@ -108,10 +108,16 @@ impl World {
         Ok(())
     }
 
+    /// Has the node's machine turn away all that gateways send, until the world is healed.
+    pub fn cut_from_gateways(&mut self, node: NodeId) {
+        self.hosts[node].is_cut_from_gateways = true;
+    }
+
     /// A machine that does not know the connection resets its stream. One without power says nothing.
     pub(super) fn send_to_node(&mut self, line: Line, event: LineEvent) {
         let node = line.connection.node;
         let peer = self.gateway_host(line.gateway).links[&line.connection].peer;
+        let peer = peer.filter(|_| !self.hosts[node].is_cut_from_gateways);
         match (self.pid_of(node).filter(|&pid| Some(pid) == peer), event) {
             (Some(pid), LineEvent::Datagram(datagram)) => {
                 for delay in self.datagram_delays(line) {

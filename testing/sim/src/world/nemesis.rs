@@ -146,7 +146,7 @@ impl World {
             self.pause(node, Duration::ZERO);
             let host = &mut self.hosts[node];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
-            (host.starvation, host.stall_at_epochs) = (None, None);
+            (host.starvation, host.stall_at_epochs, host.is_cut_from_gateways) = (None, None, false);
             host.slow_command = None;
             host.links.iter_mut().for_each(|link| *link = LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fault_trigger = None);
