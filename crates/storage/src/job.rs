@@ -8,8 +8,8 @@ use types::feed::{Ranges, Scrubbed};
 use types::{Configuration, Ended, Entry, Epoch, Point, Slot};
 
 use crate::{
-    Allowance, BacklogFile, Batch, Checkpoint, FeedRepair, LogPosition, LogRead, LogScrub, PartId, Recovery,
-    Remake, Saved, Saving, Synced,
+    Allowance, BacklogFile, Batch, Checkpoint, CopyAttempt, FeedRepair, LogPosition, LogRead, LogScrub,
+    PartId, Recovery, Remake, Saved, Saving, Synced,
 };
 
 /// Work for [`Store::run`](crate::Store::run).
@@ -42,6 +42,8 @@ pub enum Job {
         id: PartId,
         /// What arrived.
         bytes: Bytes,
+        /// If given, the part is loaded too, which shortens the recovery from that checkpoint.
+        attempt: Option<Arc<CopyAttempt>>,
     },
     /// Start a fresh log in a blank folder, and recover from it.
     Install {

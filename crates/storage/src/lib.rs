@@ -12,6 +12,7 @@ mod buffer;
 mod checked;
 mod checkpoint;
 mod disk;
+mod early_load;
 mod error;
 mod feed;
 mod folder;
@@ -33,6 +34,7 @@ pub use checkpoint::{Checkpoint, PartId};
 pub use disk::{Access, Activity, Device, Disk, DiskFault, DiskFaults, DiskFile, FileDisk};
 #[cfg(feature = "simulated")]
 pub use disk::{DiskSnapshot, FileKind, MemoryDisk};
+pub use early_load::CopyAttempt;
 pub use error::StoreError;
 pub use feed::{Allowance, FeedRepair, Remake};
 pub use identity::Identity;

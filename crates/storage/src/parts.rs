@@ -29,7 +29,8 @@ fn file_bytes(id: PartId) -> u64 {
 pub(crate) struct Parts {
     idle: Mutex<Vec<Buffer>>,
     spares: Mutex<Spares>,
-    /// Held while a part's bytes move, so that a sync of the log finds at most one request ahead of it.
+    /// Held while a part of the folder's own checkpoint is written, so that a sync of its log finds at most one request ahead of it.
+    /// Reads and copies take no turn. A source paces those by its own commits, and a joiner has no log to sync.
     turn: Mutex<()>,
 }
 
@@ -78,9 +79,29 @@ impl Parts {
     /// Replaces any file of that name, which may have rotted. The name is durable only once the directory is
     /// synced.
     pub fn write<D: Disk>(&self, folder: &Folder<D>, id: PartId, bytes: &[u8]) -> Result<(), StoreError> {
+        self.write_whole(folder, id, bytes, Some(&self.turn))
+    }
+
+    /// The same for a part that has come from another replica.
+    pub fn write_copy<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        id: PartId,
+        bytes: &[u8],
+    ) -> Result<(), StoreError> {
+        self.write_whole(folder, id, bytes, None)
+    }
+
+    fn write_whole<D: Disk>(
+        &self,
+        folder: &Folder<D>,
+        id: PartId,
+        bytes: &[u8],
+        turn: Option<&Mutex<()>>,
+    ) -> Result<(), StoreError> {
         let buffer = &mut self.lend(id).buffer;
         buffer.fill_from(bytes);
-        self.write_file(folder, id, buffer, file_bytes(id))
+        self.write_file(folder, id, (buffer, file_bytes(id)), turn)
     }
 
     /// The same for a `page` of the idempotency table whose requests `read` finds in the log. Returns how many bytes it wrote, if the
@@ -98,7 +119,7 @@ impl Parts {
         }
         let buffer = &mut self.lend(id).buffer;
         let length = resting::encode(id, read, &residue, buffer);
-        self.write_file(folder, id, buffer, length).map(|()| Some(residue.len() as u64))
+        self.write_file(folder, id, (buffer, length), Some(&self.turn)).map(|()| Some(residue.len() as u64))
     }
 
     /// Durably frees these parts from the log.
@@ -121,12 +142,12 @@ impl Parts {
         &self,
         folder: &Folder<D>,
         id: PartId,
-        buffer: &Buffer,
-        length: u64,
+        (buffer, length): (&Buffer, u64),
+        turn: Option<&Mutex<()>>,
     ) -> Result<(), StoreError> {
         assert!(length <= file_bytes(id), "no file is longer than its whole part");
         let (name, file) = self.scratch_file(folder, length)?;
-        let turn = self.turn.lock().unwrap();
+        let turn = turn.map(|it| it.lock().unwrap());
         file.write_whole(buffer)?;
         drop(turn);
         folder.rename(&name, &file_name(id))
@@ -158,9 +179,7 @@ impl Parts {
         id: PartId,
     ) -> Result<Loaded<'_>, ReadError> {
         let (mut loaded, name) = (self.lend(id), file_name(id));
-        let turn = self.turn.lock().unwrap();
         let length = folder.read(&name, Access::Direct, file_bytes(id), &mut loaded.buffer)?;
-        drop(turn);
         if length as u64 == file_bytes(id) && PartId::of(loaded.bytes()) == id {
             return Ok(loaded);
         }

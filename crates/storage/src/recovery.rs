@@ -109,24 +109,75 @@ pub(crate) struct LedgerTerms {
     pub memory: Memory,
 }
 
+/// A ledger that has the first parts of a checkpoint. Every method takes that same checkpoint.
+pub(crate) struct Loading {
+    loader: Loader,
+    loaded: usize,
+    resting: Resting,
+}
+
+impl Loading {
+    pub fn new(
+        terms: &LedgerTerms,
+        configuration: &Configuration,
+        checkpoint: &Checkpoint,
+    ) -> Result<Self, ReadError> {
+        let (shard, hash_key) = (configuration.first_ancestor(), configuration.hash_key);
+        let loader = Loader::new(shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
+        Ok(Self { loader, loaded: 0, resting: Vec::new() })
+    }
+
+    /// The parts that it lacks, in the order in which it takes them.
+    pub fn left_of<'a>(&self, checkpoint: &'a Checkpoint) -> &'a [PartId] {
+        &checkpoint.parts[self.loaded..]
+    }
+
+    /// Takes the checked contents of the next part.
+    pub fn add(&mut self, checkpoint: &Checkpoint, bytes: &[u8]) -> Result<(), ReadError> {
+        self.loader.add(checkpoint.image.parts[self.loaded], bytes)?;
+        self.loaded += 1;
+        Ok(())
+    }
+
+    /// Reads the next `count` parts from the disk.
+    pub fn read<D: Disk>(
+        &mut self,
+        folder: &Folder<D>,
+        (parts, log): (&Parts, Option<&LogFile<D::File>>),
+        checkpoint: &Checkpoint,
+        count: usize,
+    ) -> Result<(), ReadError> {
+        let ids = &self.left_of(checkpoint)[..count];
+        parts.read_all(folder, log, ids, |loaded| {
+            for (&id, part) in ids.iter().zip(loaded) {
+                let part = part?;
+                self.resting.extend(part.rests_from().map(|position| (position, id)));
+                self.add(checkpoint, part.bytes())?;
+            }
+            Ok(())
+        })
+    }
+
+    /// Reads all the rest, and checks the ledger's digest.
+    pub fn finish<D: Disk>(
+        mut self,
+        folder: &Folder<D>,
+        files: (&Parts, Option<&LogFile<D::File>>),
+        checkpoint: &Checkpoint,
+    ) -> Result<(Ledger, Resting), ReadError> {
+        self.read(folder, files, checkpoint, self.left_of(checkpoint).len())?;
+        Ok((self.loader.finish()?, self.resting))
+    }
+}
+
 pub(crate) fn load<D: Disk>(
     folder: &Folder<D>,
-    (parts, log): (&Parts, Option<&LogFile<D::File>>),
+    files: (&Parts, Option<&LogFile<D::File>>),
     terms: &LedgerTerms,
     configuration: &Configuration,
     checkpoint: &Checkpoint,
 ) -> Result<(Ledger, Resting), ReadError> {
-    let (shard, hash_key) = (configuration.first_ancestor(), configuration.hash_key);
-    let mut loader = Loader::new(shard, &terms.settings, hash_key, &terms.memory, &checkpoint.image)?;
-    parts.read_all(folder, log, &checkpoint.parts, |loaded| {
-        let mut resting = Vec::new();
-        for ((key, &id), part) in checkpoint.image.parts.iter().zip(&checkpoint.parts).zip(loaded) {
-            let part = part?;
-            resting.extend(part.rests_from().map(|position| (position, id)));
-            loader.add(*key, part.bytes())?;
-        }
-        Ok((loader.finish()?, resting))
-    })
+    Loading::new(terms, configuration, checkpoint)?.finish(folder, files, checkpoint)
 }
 
 /// A log that was read to its true end.

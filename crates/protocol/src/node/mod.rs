@@ -260,7 +260,7 @@ impl Node {
                 }
             }
             (_, ShardState::Leaving(_)) => {}
-            (done, ShardState::Empty(rebuild)) => rebuild.handle_disk(cx, done),
+            (done, ShardState::Empty(rebuild)) => rebuild.handle_disk(cx, self.configuration.as_ref(), done),
             (done, ShardState::Recovering) => unreachable!("recovery runs alone, but {done:?} came"),
         }
     }

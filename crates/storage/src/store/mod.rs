@@ -16,16 +16,17 @@ use types::planted::Bug;
 use types::{Configuration, Digest, Epoch, Requests, Settings, Slot, Tuning};
 
 use crate::buffer::Buffer;
+use crate::early_load::EarlyLoad;
 use crate::error::{ReadError, survive};
 use crate::feed::Feed;
 use crate::folder::{FEED, Folder, GIVEN_UP, IDENTITY, LOG, MANIFEST, PARTS, ROOT};
 use crate::log::{LogFile, Ring};
 use crate::manifest::{Manifest, Published};
 use crate::parts::Parts;
-use crate::recovery::{self, LedgerTerms, Replayed};
+use crate::recovery::{self, LedgerTerms, Loading, Replayed};
 use crate::{
-    Access, Allowance, BacklogFile, Checkpoint, Disk, Done, Identity, Job, LogPosition, LogScrub, PartId,
-    Recovered, Recovery, Saved, StoreError, Stretch,
+    Access, Allowance, BacklogFile, Checkpoint, CopyAttempt, Disk, Done, Identity, Job, LogPosition,
+    LogScrub, PartId, Recovered, Recovery, Saved, StoreError, Stretch,
 };
 
 /// Recovery adds to the feed whenever the trails of what it has replayed take this much.
@@ -43,6 +44,8 @@ pub struct Store<D: Disk> {
     log_bytes: u64,
     trust_replay_through: Option<Slot>,
     parts: Parts,
+    /// There from the first part of a copy until the next recovery or clearing.
+    early_load: Mutex<Option<EarlyLoad>>,
     /// There from a recovery that finds the folder intact, until it is cleared.
     log: Mutex<Option<Arc<LogFile<D::File>>>>,
     /// Shared by all who write to the log's file, and held alone by whoever replaces it.
@@ -110,6 +113,7 @@ impl<D: Disk> Store<D> {
             terms: LedgerTerms { shard: identity.shard, settings, memory },
             log_bytes: if identity.replica.is_witness() { tuning.witness_bytes } else { tuning.log_bytes },
             parts,
+            early_load: Mutex::default(),
             log: Mutex::default(),
             log_writes: RwLock::default(),
             trust_replay_through: tuning.trust_replay_through,
@@ -150,10 +154,11 @@ impl<D: Disk> Store<D> {
             Job::Clear { keep } => Done::Cleared { present: self.clear(&keep)? },
             Job::Erase => self.erase().map(|()| Done::Erased)?,
             Job::SetAside { end } => self.set_aside(end).map(|()| Done::SetAside)?,
-            Job::StorePart { id, bytes } => {
+            Job::StorePart { id, bytes, attempt } => {
                 let intact = PartId::of(&bytes) == id;
                 if intact {
-                    parts.write(folder, id, &bytes)?;
+                    parts.write_copy(folder, id, &bytes)?;
+                    attempt.map_or(Ok(()), |attempt| self.load_early(attempt, id, bytes))?;
                 }
                 Done::PartStored { id, intact }
             }
@@ -274,11 +279,25 @@ impl<D: Disk> Store<D> {
     /// Frees what an unfinished copy has taken. It writes nothing, so it works on a full disk, and it leaves alone any folder
     /// that is not blank.
     pub fn discard_copy(&self) -> Result<(), StoreError> {
+        drop(self.take_early_load());
         if let Ok(Some(Manifest { published: None, .. })) = survive(Manifest::read(&self.folder))? {
             self.folder.remove(LOG)?;
             self.parts.keep_only(&self.folder, &[])?;
         }
         Ok(())
+    }
+
+    /// Other parts wait meanwhile, so a copy goes no faster than the loader.
+    fn load_early(&self, attempt: Arc<CopyAttempt>, id: PartId, bytes: Bytes) -> Result<(), StoreError> {
+        let mut current = self.early_load.lock().unwrap();
+        // The ledger of an earlier attempt gives its memory back first.
+        let kept = current.take().filter(|it| it.is_of(&attempt));
+        let early_load = current.insert(kept.map_or_else(|| EarlyLoad::begin(&self.terms, attempt), Ok)?);
+        early_load.add((&self.folder, &self.parts), id, bytes)
+    }
+
+    fn take_early_load(&self) -> Option<EarlyLoad> {
+        self.early_load.lock().unwrap().take()
     }
 
     fn log(&self) -> Arc<LogFile<D::File>> {
@@ -344,6 +363,7 @@ impl<D: Disk> Store<D> {
     }
 
     fn clear(&self, keep: &[PartId]) -> Result<Vec<PartId>, StoreError> {
+        drop(self.take_early_load());
         // Only the log could make the newest blocks again.
         self.feed.iter().try_for_each(|feed| feed.sync(&self.folder))?;
         self.mark_blank()?;
@@ -412,6 +432,7 @@ impl<D: Disk> Store<D> {
 
     fn recover(&self) -> Result<Recovery, StoreError> {
         *self.log.lock().unwrap() = None;
+        let early_load = self.take_early_load();
         // The last process may have died between replacing the manifest, or a corrupt part, and making that durable.
         [PARTS, ROOT].into_iter().try_for_each(|directory| self.folder.sync_directory(directory))?;
         let published = match survive(Manifest::read(&self.folder))? {
@@ -423,7 +444,9 @@ impl<D: Disk> Store<D> {
         let resumed = if self.identity.replica.is_witness() {
             self.resume_stretch(&published).map(|stretch| Recovery::Stretch(Box::new(stretch)))
         } else {
-            self.resume(&published).map(|recovered| Recovery::Intact(Box::new(recovered)))
+            let Published { configuration, checkpoint, .. } = &published;
+            let head_start = early_load.and_then(|it| it.for_recovery_of(configuration, checkpoint));
+            self.resume(&published, head_start).map(|recovered| Recovery::Intact(Box::new(recovered)))
         };
         Ok(match survive(resumed)? {
             Ok(recovery) => recovery,
@@ -462,7 +485,7 @@ impl<D: Disk> Store<D> {
         })
     }
 
-    fn resume(&self, published: &Published) -> Result<Recovered, ReadError> {
+    fn resume(&self, published: &Published, head_start: Option<Loading>) -> Result<Recovered, ReadError> {
         let Published { checkpoint, replay_from, mut configuration, born_in, ring, .. } = published.clone();
         let file = LogFile::open(&self.folder, ring)?;
         let mut remake = Vec::new();
@@ -471,13 +494,9 @@ impl<D: Disk> Store<D> {
             configuration.origin().map_or(Ok(()), |split| feed.begin_after(&self.folder, split.cut))?;
             remake = feed.resume_remake(&self.folder, &self.terms, &checkpoint.parts)?;
         }
-        let (mut ledger, resting) = recovery::load(
-            &self.folder,
-            (&self.parts, Some(&file)),
-            &self.terms,
-            &configuration,
-            &checkpoint,
-        )?;
+        let loading =
+            head_start.map_or_else(|| Loading::new(&self.terms, &configuration, &checkpoint), Ok)?;
+        let (mut ledger, resting) = loading.finish(&self.folder, (&self.parts, Some(&file)), &checkpoint)?;
         if self.feed.is_some() {
             ledger.leave_trails();
         }

@@ -64,7 +64,7 @@ fn copy_in(disk: &MemoryDisk, clears: bool) -> Result<Point, StoreError> {
         store.run(Job::Clear { keep: checkpoint.parts.clone() })?;
     }
     for part in parts {
-        store.run(Job::StorePart { id: PartId::of(&part.bytes), bytes: part.bytes.into() })?;
+        store.run(Job::StorePart { id: PartId::of(&part.bytes), bytes: part.bytes.into(), attempt: None })?;
     }
     store.run(Job::Install { checkpoint, configuration: configuration(3) })?;
     Ok(source.state.log.end())
@@ -141,7 +141,10 @@ fn files_kept_for_reuse_never_make_the_folder_larger_than_it_has_been() {
     let store = |sizes: &[usize], fill: u8| -> Vec<PartId> {
         let parts = sizes.iter().zip(fill..).map(|(pages, fill)| vec![fill; pages * PAGE]);
         let jobs = parts.map(|bytes| (PartId::of(&bytes), bytes.into()));
-        jobs.map(|(id, bytes)| rig.store.run(Job::StorePart { id, bytes }).map(|_| id).unwrap()).collect()
+        jobs.map(|(id, bytes)| {
+            rig.store.run(Job::StorePart { id, bytes, attempt: None }).map(|_| id).unwrap()
+        })
+        .collect()
     };
     let empty = disk.bytes_used();
     let mut ids = store(&[3, 3, 1, 1], 0);

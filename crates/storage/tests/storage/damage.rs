@@ -255,7 +255,7 @@ fn storing_a_part_again_repairs_it_and_wrong_bytes_are_refused() {
     };
     assert_eq!(PartId::of(&bytes), id);
     disk.corrupt(&format!("parts/{id}"), 0..1, |byte| !byte);
-    let store = |bytes| rig.store.run(Job::StorePart { id, bytes }).unwrap();
+    let store = |bytes| rig.store.run(Job::StorePart { id, bytes, attempt: None }).unwrap();
     assert!(matches!(store(bytes.slice(1..)), Done::PartStored { intact: false, .. }));
     assert!(matches!(store(bytes), Done::PartStored { intact: true, .. }));
     intact(recover(&disk));

@@ -36,7 +36,7 @@ fn prepare_copy(store: &Store<MemoryDisk>, source: &Rig, ended: Vec<Ended>) -> J
         let Ok(Done::PartRead { bytes, .. }) = source.store.run(Job::ReadPart { reader: 0, id }) else {
             panic!("it reads")
         };
-        store.run(Job::StorePart { id, bytes: bytes.unwrap() }).unwrap();
+        store.run(Job::StorePart { id, bytes: bytes.unwrap(), attempt: None }).unwrap();
     }
     Job::Install { checkpoint, configuration: Configuration { ended, ..configuration(2) } }
 }

@@ -4,6 +4,7 @@ mod backlog;
 mod bad_sectors;
 mod crashes;
 mod damage;
+mod early_load;
 mod feed;
 mod feed_history;
 mod feed_reads;

@@ -91,7 +91,7 @@ fn a_part_that_was_repaired_just_before_a_restart_stays_so_through_a_power_cut()
         panic!("the part is there")
     };
     disk.corrupt(&format!("parts/{id}"), 0..1, |byte| !byte);
-    rig.store.run(Job::StorePart { id, bytes }).unwrap();
+    rig.store.run(Job::StorePart { id, bytes, attempt: None }).unwrap();
     intact(recover(&disk));
     disk.crash_keeping(|| false);
     intact(recover(&disk));

@@ -11,7 +11,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use storage::{Allowance, Checkpoint, Done, Job, LogPosition, PartId};
+use storage::{Allowance, Checkpoint, CopyAttempt, Done, Job, LogPosition, PartId};
 use types::planted::Bug;
 use types::{Configuration, Epoch, Moment, ReplicaId, ReplicaSet, Slot};
 
@@ -41,7 +41,8 @@ enum Step {
 }
 
 struct Copying {
-    checkpoint: Arc<Checkpoint>,
+    attempt: Arc<CopyAttempt>,
+    /// The next one is last. They are fetched in the order in which they can be loaded.
     wanted: Vec<PartId>,
     calls: BTreeMap<CallId, (PartId, Moment)>,
     /// The parts that are not on the disk yet.
@@ -310,7 +311,7 @@ impl Rebuild {
             // It may be serving its feed, and what comes next runs alone.
             Step::Copying(copying) if copying.missing.is_empty() && cx.jobs_in_flight > 0 => {}
             Step::Copying(copying) if copying.missing.is_empty() => {
-                let (checkpoint, configuration) = (copying.checkpoint.clone(), configuration.clone());
+                let (checkpoint, configuration) = (copying.attempt.checkpoint.clone(), configuration.clone());
                 cx.run(match self.kept {
                     Some(Kept { end: (_, replay_from), .. }) => Job::Publish {
                         checkpoint,
@@ -418,7 +419,9 @@ impl Rebuild {
             },
             Step::Feeding(_, feed) => feed.handle_reply(cx, call, reply),
             Step::Copying(copying) => match (copying.calls.remove(&call), reply) {
-                (Some((id, _)), Some(CopyReply::Part(bytes))) => cx.run(Job::StorePart { id, bytes }),
+                (Some((id, _)), Some(CopyReply::Part(bytes))) => {
+                    cx.run(Job::StorePart { id, bytes, attempt: Some(copying.attempt.clone()) })
+                }
                 // Starting over reads every part again, which is too much for one broken connection.
                 (Some((id, _)), None) => {
                     copying.wanted.push(id);
@@ -436,7 +439,7 @@ impl Rebuild {
     }
 
     /// Whatever else the disk finishes was begun for a replica or an attempt that is gone.
-    pub fn handle_disk(&mut self, cx: &mut Context, done: Done) {
+    pub fn handle_disk(&mut self, cx: &mut Context, configuration: Option<&Configuration>, done: Done) {
         let done = match (done, &mut self.kept) {
             (Done::Removed, Some(kept)) => Done::Cleared { present: kept.copied.iter().copied().collect() },
             (done @ Done::PartStored { id, intact: true }, Some(kept)) => {
@@ -469,9 +472,15 @@ impl Rebuild {
                     let (slot, bytes) = (checkpoint.image.applied.slot, checkpoint.bytes());
                     cx.tell(Event::Copying { from: cx.name(source), slot, bytes, reused });
                 }
+                let mut unlisted = missing.clone();
+                let mut wanted: Vec<_> =
+                    checkpoint.parts.iter().copied().filter(|id| unlisted.remove(id)).collect();
+                wanted.reverse();
+                let configuration =
+                    configuration.expect("a disk is cleared only under a configuration").clone();
                 self.step = Step::Copying(Copying {
-                    checkpoint: checkpoint.clone(),
-                    wanted: missing.iter().copied().collect(),
+                    attempt: Arc::new(CopyAttempt { checkpoint: checkpoint.clone(), configuration, present }),
+                    wanted,
                     calls: BTreeMap::new(),
                     missing,
                     began: cx.awake,
