@@ -50,9 +50,12 @@ All but the first were only reasoned about.
 
 The changes were made together, and each test depends on only one of them. The cost is one more short call a second for each pair of a replica and a standby.
 
-## A wrong guess
+## Wrong guesses
 
 An earlier attempt at the replica's call broke four scenarios, and was given up. We expected that again, and had planned a random stream of its own for the trials in the simulator. It was not needed: the four pass unchanged.
+
+We first held it against a standby whenever it said that its own trials had yet to pass. But a standby says that only while it rests, so one that was called as soon as it started said it for good, and lost to a spare without room.
+The scenario `witness-without-room-misses-every-log` caught that. Its word now counts once it has stood for half a second.
 
 ## What is left
 

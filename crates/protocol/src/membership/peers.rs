@@ -50,8 +50,8 @@ struct Peer {
     path: PathHealth,
     /// What it makes of the path from this node.
     its_verdict: Verdict,
-    /// Whether its trials of the path to this node had passed when it last rested.
-    has_tried_path: bool,
+    /// From when until when it rested with a trial of the path to this node yet to pass, if that was so when it last rested.
+    untried: Option<(Moment, Moment)>,
 }
 
 impl Peer {
@@ -165,7 +165,13 @@ impl Peers {
 
     /// Whether `node` is alive, and has not said that a [trial](crate::transport::Trial) of its path to this node has yet to pass.
     pub fn has_tried_path(&self, node: ReplicaId) -> bool {
-        self.peer(node).is_some_and(|peer| peer.has_tried_path)
+        self.peer(node).is_some_and(|peer| peer.untried.is_none())
+    }
+
+    /// Whether it has said so for longer than a trial takes. A standby that is called as soon as it starts has had no time for one.
+    pub fn has_failed_trial(&self, cx: &Context, node: ReplicaId) -> bool {
+        let untried = self.peer(node).and_then(|peer| peer.untried);
+        untried.is_some_and(|(since, until)| until - since >= cx.timing.resting_crash)
     }
 
     /// Stops hearing all but `nodes`.
@@ -216,7 +222,7 @@ impl Peers {
             pace: 0,
             path: PathHealth::default(),
             its_verdict: Verdict::default(),
-            has_tried_path: true,
+            untried: None,
         });
         let is_heard = self.alive.contains(from)
             || (header.heartbeat.is_some() && header.number > peer.newest_heartbeat);
@@ -247,8 +253,9 @@ impl Peers {
             peer.pace = heartbeat.pace;
             peer.steadiness = (cx.awake, Duration::from_secs(heartbeat.steady_seconds.into()));
             if heartbeat.report.is_resting {
-                peer.has_tried_path = heartbeat.verdict != Verdict::UNTRIED;
-                if !peer.has_tried_path {
+                let since = peer.untried.map_or(cx.awake, |(since, _)| since);
+                peer.untried = (heartbeat.verdict == Verdict::UNTRIED).then_some((since, cx.awake));
+                if peer.untried.is_some() {
                     peer.its_verdict = Verdict::default();
                 }
             }

@@ -64,10 +64,11 @@ impl Node {
         self.cx.timing.hung + self.cx.timing.ping_spacing * self.cx.grid().size() as u32
     }
 
-    /// The standbys whose paths have yet to pass their trials, if that of another has.
+    /// The standbys whose paths have yet to pass its own trials, or have failed theirs, if another has a good path.
     fn standbys_to_pass_over(&self) -> ReplicaSet {
         let standbys = self.standbys(|_| true) - self.member_set();
-        standbys - prefer(standbys, |it| self.has_working_path_to(it))
+        standbys
+            - prefer(standbys, |it| self.paths.has_passed(it) && !self.peers.has_failed_trial(&self.cx, it))
     }
 
     /// Leaves out the `sources` to which the path is poor or loses calls, unless they are the only ones. A stream waits long for
