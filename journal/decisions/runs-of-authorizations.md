@@ -66,4 +66,5 @@ The ledger was lent for 60 KiB of commands, and now is for 16. In trials on 0.4 
 - **One loop for the whole run** should have taken 200 instructions, and took about 380. It had some thirty live values, and the compiler kept them on the stack.
 - Prefetching the rows within the loop that works out their addresses, and searching for IDs before accounts, changed nothing.
 - Reading the directory's signposts ahead gained nothing at 20 million accounts, and is gone.
+- We thought that a batch must search again once a table had gained a level. Taking that out failed no test, and rightly so, as a key in the older level is found too. It is gone.
 - The first short way for a retry returned the previous answer's payload. The comparison with the released rules caught it.

@@ -292,12 +292,6 @@ impl Buckets {
             .map_or(Spot::NONE, |(place, table)| Spot { place, line: self.pool.line_of(table, key.hash) })
     }
 
-    /// A number that changes whenever a key may have got another [`Spot`].
-    #[inline(always)]
-    pub fn layout(&self) -> u64 {
-        self.pool.layout()
-    }
-
     /// False if the key with this spot has a table, and surely is not in it.
     #[inline(always)]
     pub fn may_have(&self, Spot { place, line }: Spot, hash: KeyHash) -> bool {
@@ -316,13 +310,13 @@ impl Buckets {
         is_absent
     }
 
-    /// Adds the keys with these `hashes`, whose buckets have tables, and whose `spots` are of that `layout`. There must be space.
+    /// Adds the keys with these `hashes`, whose buckets have tables. There must be space. If a table has gained a level since
+    /// their `spots` were worked out, a few more go into the last one, where a search finds them too.
     #[inline(never)]
-    pub fn insert_run(&mut self, (spots, layout): (&[Spot], u64), hashes: &[u64], blocks: &[Block]) {
+    pub fn insert_run(&mut self, spots: &[Spot], hashes: &[u64], blocks: &[Block]) {
         self.count_inserted(spots.len());
         for ((&Spot { place, line }, &hash), &block) in spots.iter().zip(hashes).zip(blocks) {
-            let home = (layout == self.layout()).then(|| self.pool.home_in(line));
-            self.insert_at(place, home, KeyHash::of(hash), block);
+            self.insert_at(place, Some(self.pool.home_in(line)), KeyHash::of(hash), block);
         }
     }
 

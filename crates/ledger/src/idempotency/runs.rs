@@ -24,20 +24,11 @@ pub struct Ids {
     spots: Column<Spot>,
     /// Whether it was timely, and surely not in the table.
     are_new: Column<bool>,
-    /// The table's, as they were searched for.
-    layout: u64,
 }
 
 impl Ids {
     pub fn new() -> Self {
-        Self {
-            count: 0,
-            halves: [[0; _]; _],
-            hashes: [0; _],
-            spots: [Spot::NONE; _],
-            are_new: [false; _],
-            layout: 0,
-        }
+        Self { count: 0, halves: [[0; _]; _], hashes: [0; _], spots: [Spot::NONE; _], are_new: [false; _] }
     }
 
     #[inline(always)]
@@ -75,16 +66,12 @@ impl Lately {
 
 impl IdempotencyTable {
     /// Searches for the `ids` of these `accounts`, and brings into the cache what finding or adding them takes.
+    #[inline(never)]
     pub fn look_up(&mut self, hash_key: &HashKey, accounts: &Column<u64>, ids: &mut Ids, now_millis: u64) {
         let [low, high] = &ids.halves;
         hash_key.hash_columns(HashUse::Table, [accounts, low, high], &mut ids.hashes[..ids.count]);
-        self.search(ids, now_millis);
-    }
-
-    #[inline(never)]
-    fn search(&mut self, ids: &mut Ids, now_millis: u64) {
         let (count, usual) = (ids.count.min(BATCH), self.usual_millis(now_millis));
-        (self.lately, ids.layout) = (Lately::NONE, self.buckets.layout());
+        self.lately = Lately::NONE;
         for index in 0..count {
             let key = ids.key(0, index);
             ids.spots[index] = self.buckets.spot_of(&key);
@@ -109,12 +96,9 @@ impl IdempotencyTable {
         if self.holes.meets(&usual) { 0..0 } else { usual }
     }
 
-    /// How many of the `ids` a run may have, so that they all fit as things are.
+    /// How many IDs a run may have, so that they all fit as things are.
     #[inline(always)]
-    pub fn space_for_run(&mut self, ids: &mut Ids, now_millis: u64) -> usize {
-        if ids.layout != self.buckets.layout() {
-            self.search(ids, now_millis);
-        }
+    pub fn space_for_run(&self) -> usize {
         let bytes = self.pages.space_in(Stream::TIMELY);
         self.buckets.space_for_ids().min(bytes / StoredResponse::space_for(Kind::AUTHORIZE))
     }
@@ -131,11 +115,7 @@ impl IdempotencyTable {
         if !run.is_empty() {
             let blocks = &mut self.run_blocks;
             self.pages.append_run(run.clone(), response, blocks);
-            self.buckets.insert_run(
-                (&ids.spots[run.clone()], ids.layout),
-                &ids.hashes[run.clone()],
-                &blocks[run.clone()],
-            );
+            self.buckets.insert_run(&ids.spots[run.clone()], &ids.hashes[run.clone()], &blocks[run.clone()]);
             self.gauge.count_ids(run.len());
         }
     }

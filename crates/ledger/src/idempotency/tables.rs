@@ -162,8 +162,6 @@ pub struct Tables {
     /// The bits of a tag that are the hash's.
     tag_mask: i16,
     keys: usize,
-    /// How often a table has gained or lost a level.
-    layout: u64,
 }
 
 impl Tables {
@@ -179,7 +177,6 @@ impl Tables {
             most_cleared_at_once: MOST_CLEARED_AT_ONCE,
             tag_mask: -1 << (block_limit.ilog2() + 1).saturating_sub(LOW_BITS),
             keys: 0,
-            layout: 0,
         })
     }
 
@@ -197,7 +194,6 @@ impl Tables {
     /// Makes space in the table for about so many more `keys`.
     #[cold]
     pub fn add_level(&mut self, table: &mut Table, keys: usize) {
-        self.layout += 1;
         let wanted = keys.max(1).div_ceil(SEGMENT_KEYS);
         let mut level = self.clear(wanted.min(self.most_cleared_at_once));
         level.extend(self.cleared.drain(self.cleared.len().saturating_sub(wanted - level.len())..));
@@ -229,15 +225,10 @@ impl Tables {
     }
 
     pub fn recycle(&mut self, table: Table) {
-        (self.keys, self.layout) = (self.keys - table.keys, self.layout + 1);
+        self.keys -= table.keys;
         let needed = (self.keys / PARTS_OF_LEAST_GROWTH / SEGMENT_KEYS).min(self.cleared.len());
         self.recycled.extend(self.cleared.drain(needed..));
         table.full.iter().chain([&table.newest]).for_each(|level| self.recycled.extend(&level.0));
-    }
-
-    #[inline(always)]
-    pub fn layout(&self) -> u64 {
-        self.layout
     }
 
     /// The line that the key tries first. It prefetches all that a search is likely to read.
@@ -336,7 +327,7 @@ impl Tables {
         if table.capacity - table.keys == table.newest.0.len() * SEGMENT_KEYS {
             let emptied = std::mem::replace(&mut table.newest, table.full.pop().unwrap_or_default());
             self.recycled.extend(&emptied.0);
-            (table.capacity, self.layout) = (table.keys, self.layout + 1);
+            table.capacity = table.keys;
         }
     }
 }

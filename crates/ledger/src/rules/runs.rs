@@ -56,7 +56,7 @@ impl State {
         if commands.amounts[first] == 0 {
             return first;
         }
-        let space = self.idempotency_table.space_for_run(&mut commands.ids, now_millis);
+        let space = self.idempotency_table.space_for_run();
         let most = commands.ids.count.min(first + space);
         let plain_end = self.pay_plainly(commands, first..most, now_millis, results);
         let end = self.pay(commands, plain_end..most, framed, now_millis, results);
