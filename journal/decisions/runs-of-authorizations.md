@@ -27,6 +27,8 @@ The virtual machine has no hardware counters, so we cannot count misses. We take
 
 The running sum's check also called an array's `map`, which the compiler had not inlined. That alone took 7 ns.
 
+A cluster on that machine, with one shard at 1.5 million a second, showed the same parts: 268 ns on the ledger's thread, of which the deciding loop had 147. The kernel, with its page faults and wake-ups, had 7.
+
 ## The options
 
 | Option | Result on the busy machine |
@@ -56,6 +58,9 @@ An opening took 3 to 13% longer in the last comparisons, as the short way no lon
 
 A batch searches before any of its commands is decided, so the table keeps 4 KiB of bits for the keys that have been added since. No memory was added for an account or an ID.
 Where a run ends depends on the table's layout, which differs between replicas. So a run must leave exactly what single commands leave, and a test compares the two through forgetting, undoing and snapshots.
+
+In that cluster, 268 ns became 204, in one run each. So a cluster gains less than the benchmark. Its entries were half as large, and the profile may include some of the final audit. Its samples also show waits that the benchmark lacks,
+for commands that another core has written and for the undo records of each entry, at about 5 ns each.
 
 ## Lending sooner
 
