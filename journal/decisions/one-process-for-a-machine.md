@@ -44,6 +44,7 @@ The price is that one node's panic, full disk or differing replay ends its neigh
 
 ## Wrong guesses
 
+- We thought that a node which has drained could simply wait for its neighbours. The simulator's 57th storm had two processes drain while each had the last replica of one shard. Their other nodes stayed out, so both waited for ever. A drain that is held back for a second is now put off: all nodes serve again, and it begins anew when no shard needs one. Letting only the drained node return would have swapped the two processes' parts again and again.
 - We meant to close the short way while a shard's memory for IDs is crowded, fearing that routers would miss the news. But "crowded" begins at half full, which is every busy cluster, and replicas push that news to idle sessions anyway.
 - We meant to refuse to start two nodes whose folders have the same shard. A replaced node and its successor can rightly be in that state, and would never have started again.
 - The mark that keeps older programs out of a folder was written only when the *process* learned a new version. A second node's folder would never have got one.
@@ -51,4 +52,4 @@ The price is that one node's panic, full disk or differing replay ends its neigh
 
 ## What was checked
 
-`cargo xtask sim --profile neighbours` runs storms and splits in which each replica set is one process, and a single core can stand still. Three scenarios have `neighbour` in their names. `clockwork chaos` has three on real processes under checked load: kills and pauses, drains and restarts, and splits.
+`cargo xtask sim --profile neighbours` runs storms and splits in which each replica set is one process, and a single core can stand still. Four scenarios have `neighbour` in their names. `clockwork chaos` has three on real processes under checked load: kills and pauses, drains and restarts, and splits.

@@ -254,6 +254,13 @@ impl Members {
         self.drain_replica();
     }
 
+    /// Gives up the drain, but for a member whose replica set has been removed.
+    pub(crate) fn stay(&mut self) {
+        self.is_draining = false;
+        self.iter_mut().for_each(Node::stay);
+        self.set_grid(self.config.grid);
+    }
+
     /// A replica that drains is never admitted. So it begins only once its process no longer has to stand in as a witness.
     fn drain_replica(&mut self) {
         let Some(replica) = self.replica.as_deref_mut().filter(|_| self.is_draining) else { return };

@@ -7,16 +7,17 @@
 //!
 //! Each node posts a notice of the shard that it serves, and reads the others' once in a slot. A core that stands still could not take
 //! its notice down, so a notice counts only while its beat goes on.
-//!
-//! A process ends as a whole. So when one of its nodes drains, all do, and none has drained until all have.
+
+mod departure;
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU16, AtomicU64};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64};
 
 use protocol::Timing;
 use types::{Grid, Moment, ShardId, Ticket};
 
+pub(crate) use self::departure::{Departure, Readiness};
 use crate::packer::TICKET_BITS;
 use crate::{Parcel, Verdict};
 
@@ -29,13 +30,6 @@ const NO_SHARD: u16 = u16::MAX;
 struct Notice {
     serves: AtomicU16,
     beats: AtomicU64,
-    has_drained: AtomicBool,
-}
-
-#[derive(Debug)]
-struct Board {
-    notices: Box<[Notice]>,
-    is_draining: AtomicBool,
 }
 
 /// What a node has read on another's notice.
@@ -72,7 +66,8 @@ impl Takers {
 /// One node's view of the others in its process. They are numbered from 0.
 #[derive(Debug)]
 pub struct Neighbours {
-    board: Arc<Board>,
+    notices: Arc<[Notice]>,
+    pub(crate) departure: Departure,
     takers: Takers,
     readings: Box<[Reading]>,
     next_look: Moment,
@@ -84,16 +79,17 @@ impl Neighbours {
     /// One for each of so many nodes, of which there may be [`Grid::MAX_NEIGHBOURS`].
     pub fn of(nodes: usize) -> Vec<Self> {
         assert!((1..=Grid::MAX_NEIGHBOURS).contains(&nodes), "a process cannot have {nodes} nodes");
-        let notice = |_| Notice { serves: NO_SHARD.into(), beats: 0.into(), has_drained: false.into() };
-        let board = Arc::new(Board { notices: (0..nodes).map(notice).collect(), is_draining: false.into() });
-        let view = |own| Self {
-            board: Arc::clone(&board),
+        let notice = |_| Notice { serves: NO_SHARD.into(), beats: 0.into() };
+        let notices: Arc<[_]> = (0..nodes).map(notice).collect();
+        let view = |(own, departure)| Self {
+            notices: Arc::clone(&notices),
+            departure,
             takers: Takers { own, by_shard: (0..Grid::MAX_SHARDS).map(|_| own.into()).collect() },
             readings: vec![Reading::default(); nodes].into(),
             next_look: Moment(0),
             taken_shards: 0,
         };
-        (0..nodes as u8).map(view).collect()
+        (0..).zip(Departure::of(nodes)).map(view).collect()
     }
 
     /// For a node, a spare or a router that has its process to itself.
@@ -111,7 +107,7 @@ impl Neighbours {
     }
 
     fn own_notice(&self) -> &Notice {
-        &self.board.notices[usize::from(self.takers.own)]
+        &self.notices[usize::from(self.takers.own)]
     }
 
     /// Once in a slot: says which shard this node `serves`, and finds who takes the others.
@@ -128,7 +124,7 @@ impl Neighbours {
         self.next_look = now + timing.slot;
         self.own_notice().serves.store(serves.map_or(NO_SHARD, |shard| shard.0), Relaxed);
         self.own_notice().beats.fetch_add(1, Relaxed);
-        for (notice, reading) in self.board.notices.iter().zip(&mut self.readings) {
+        for (notice, reading) in self.notices.iter().zip(&mut self.readings) {
             let beats = notice.beats.load(Relaxed);
             if std::mem::replace(&mut reading.beats, beats) != beats {
                 reading.beat_at = now;
@@ -154,24 +150,6 @@ impl Neighbours {
             shards = shards.with(shard);
         }
         self.taken_shards = shards.len();
-    }
-
-    pub(crate) fn begin_drain(&self) {
-        self.board.is_draining.store(true, SeqCst);
-    }
-
-    /// Whether any node of the process has begun to drain.
-    pub(crate) fn are_draining(&self) -> bool {
-        self.board.is_draining.load(SeqCst)
-    }
-
-    pub(crate) fn note_drained(&self) {
-        self.own_notice().has_drained.store(true, SeqCst);
-    }
-
-    /// Whether every node of the process has drained.
-    pub(crate) fn have_drained(&self) -> bool {
-        self.board.notices.iter().all(|it| it.has_drained.load(SeqCst))
     }
 }
 

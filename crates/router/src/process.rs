@@ -16,6 +16,7 @@ use types::{
 pub use self::input::Input;
 pub use self::iteration::Driver;
 use crate::members::{Aftermath, Members};
+use crate::neighbours::Readiness;
 use crate::{Controller, Forwarder, ForwarderConfig, Neighbours, Parcel, Verdict};
 
 /// The core of a node, of a spare, or of a router that runs on its own. It does no I/O.
@@ -207,9 +208,7 @@ impl Process {
     ///
     /// `now` must have been read after the last request was handed over (Rule 14). For `has_time`, see [`Node::advance`].
     pub fn advance(&mut self, now: Now, mut has_time: impl FnMut() -> bool) -> Moment {
-        if self.draining_since.is_none() && self.neighbours.are_draining() {
-            self.drain(now);
-        }
+        self.follow_departure(now);
         // A witness's work is short, and another shard's requests wait for it.
         let witnesses = self.members.as_mut().map(|members| members.advance_witnesses(now, &mut has_time));
         let deadline = self.advance_router_and_replica(now, has_time);
@@ -221,8 +220,35 @@ impl Process {
         let serves = self.replica().filter(|replica| replica.is_serving()).map(Node::shard);
         let timing = || protocol::Timing::new(&self.config.settings, &self.config.tuning);
         self.neighbours.exchange_notices(now.monotonic, serves, timing);
+        if self.neighbours.departure.is_asked() {
+            self.neighbours.departure.report(self.readiness());
+        }
+    }
+
+    fn readiness(&self) -> Readiness {
         if (self.has_drained || self.replica().is_some()) && self.members().all(Node::has_drained) {
-            self.neighbours.note_drained();
+            Readiness::Out
+        } else if self.members().any(Node::is_held_back) {
+            Readiness::HeldBack
+        } else if self.draining_since.is_none() && self.need_to_stay().is_some() {
+            Readiness::Needed
+        } else {
+            Readiness::Free
+        }
+    }
+
+    /// Drains for as long as the whole process does.
+    fn follow_departure(&mut self, now: Now) {
+        match (self.neighbours.departure.is_under_way(), self.draining_since) {
+            (true, None) => {
+                self.draining_since = Some(now.monotonic);
+                self.members.iter_mut().for_each(Members::drain);
+            }
+            (false, Some(_)) => {
+                self.draining_since = None;
+                self.members.iter_mut().for_each(Members::stay);
+            }
+            _ => {}
         }
     }
 
@@ -306,9 +332,8 @@ impl Process {
 
     /// Begins to leave. A router sends its gateways elsewhere at once, and a member as soon as its shard can spare it.
     pub fn drain(&mut self, now: Now) {
-        self.draining_since.get_or_insert(now.monotonic);
-        self.members.iter_mut().for_each(Members::drain);
-        self.neighbours.begin_drain();
+        self.neighbours.departure.ask();
+        self.follow_departure(now);
     }
 
     /// Whether this is a router on its own that has been asked to leave. A node's status says so for itself.
@@ -324,6 +349,6 @@ impl Process {
 
     /// Whether the process may end.
     pub fn has_drained(&self) -> bool {
-        self.neighbours.have_drained()
+        self.neighbours.departure.has_ended()
     }
 }

@@ -14,9 +14,20 @@ use crate::transport::datagram::{Report, Standing};
 use crate::{Drain, DrainBlocker, Event, Heard};
 
 impl Node {
-    /// Begins to leave the cluster, as soon as its shard can spare it. There is no way back but a restart.
+    /// Begins to leave the cluster, as soon as its shard can spare it.
     pub fn drain(&mut self) {
         self.drain.get_or_insert((Drain::Asked, self.cx.awake));
+    }
+
+    /// Gives up its drain. If it has left by then, it joins again as after an eviction.
+    pub fn stay(&mut self) {
+        self.drain = None;
+    }
+
+    /// Whether its drain has long waited for a person or another node.
+    pub fn is_held_back(&self) -> bool {
+        matches!(self.drain, Some((Drain::Staying(_), since)) if self.cx.since(since) >= self.cx.timing.hung)
+            && self.need_to_stay().is_some()
     }
 
     /// Has a spare copy the shard while this replica serves on. The spare gets the place when this replica drains. The wish

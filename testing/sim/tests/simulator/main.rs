@@ -60,6 +60,11 @@ fn the_other_sites_serve_without_one_that_is_lost() {
 }
 
 #[test]
+fn nodes_that_share_processes_weather_storms_and_splits() {
+    (0..60).for_each(|seed| demand_passes(Run::new(seed, Some(Profile::Neighbours)).with_spares(None)));
+}
+
+#[test]
 fn voters_that_go_back_behind_a_partition_forget_no_answer() {
     demand_scenario_passes(Profile::OldArbiter, 0..20);
 }
