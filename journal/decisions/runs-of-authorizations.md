@@ -54,7 +54,7 @@ These are ns for the load's usual traffic, and for one in which a tenth are read
 | Runs take annotated authorizations and accounts with controls. | 148 to 142, which is noise | 237 to 230 |
 
 The last change is for other traffic. Authorizations that name a currency went from 367 ns at the start to 212, and those under a daily cap from 371 to 261. Before it, runs had made the latter a tenth slower. With a hold on every account, 243 became 151.
-An opening took 3 to 13% longer in the last comparisons, as the short way no longer has a copy for each kind.
+That change first left the short way one copy for both kinds, and an opening took 2 to 17% longer than at the start. With a copy for each kind again, it takes 2 to 4% longer.
 
 A batch searches before any of its commands is decided, so the table keeps 4 KiB of bits for the keys that have been added since. No memory was added for an account or an ID.
 Where a run ends depends on the table's layout, which differs between replicas. So a run must leave exactly what single commands leave, and a test compares the two through forgetting, undoing and snapshots.

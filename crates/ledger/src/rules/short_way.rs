@@ -33,9 +33,25 @@ impl State {
         framed: Framed,
         now_millis: u64,
     ) -> Option<(Outcome, i64)> {
-        let (request @ Request { kind, id, account, .. }, ref annotations) =
-            self.split_if_valid(&command.request)?;
-        let command = &Command { request, ..*command };
+        let (request, annotations) = &self.split_if_valid(&command.request)?;
+        // Each kind gets its own translation, without the other's branches.
+        let of_kind = |kind| Command { request: Request { kind, ..*request }, ..*command };
+        match request.kind {
+            Kind::OPEN => self.decide_valid(&of_kind(Kind::OPEN), annotations, framed, now_millis),
+            _ => self.decide_valid(&of_kind(Kind::AUTHORIZE), annotations, framed, now_millis),
+        }
+    }
+
+    /// The same for a valid command without its annotations.
+    #[inline(always)]
+    fn decide_valid(
+        &mut self,
+        command: &Command,
+        annotations: &Annotations,
+        framed: Framed,
+        now_millis: u64,
+    ) -> Option<(Outcome, i64)> {
+        let request @ Request { kind, id, account, .. } = command.request;
         if !self.admits_new(id) || annotations.is_retry_only {
             return None;
         }
