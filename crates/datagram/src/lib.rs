@@ -20,7 +20,7 @@ mod reliable_channel;
 
 pub use gateway_end::GatewayEnd;
 pub use note::{Streamed, offer};
-pub use path_monitor::PathMonitor;
+pub use path_monitor::{FIRST_WAIT, PathMonitor};
 pub use reliable_channel::{Heard, ReliableChannel, Way};
 
 /// The most that a datagram holds, envelope and all. It fits an MTU of 1,500, through a tunnel too.

@@ -21,13 +21,14 @@ use types::{Malformed, Moment};
 use crate::{ReliableChannel, Way};
 
 /// Nearly every answer comes sooner than this, counted from the gateway's next send window.
-const FIRST_WAIT: Duration = Duration::from_millis(7);
+pub const FIRST_WAIT: Duration = Duration::from_millis(7);
 /// The wait doubles up to this while the node says that nothing is lost.
 const LONGEST_WAIT: Duration = Duration::from_millis(28);
 /// The question on the stream then shares a packet with the ping that follows 15 ms of silence.
 const WAIT_FOR_REPLY: Duration = Duration::from_millis(8);
-/// A batch asks for a note if it follows one that has had no answer for this long. The note then comes before a ping is due.
-const WAIT_OF_A_BATCH: Duration = Duration::from_millis(3);
+/// A batch asks for a note if no answer has come for this long. A router that is well is rarely so silent, and the note still
+/// comes before a question of its own or a ping is due.
+const WAIT_OF_A_BATCH: Duration = Duration::from_millis(6);
 /// How often a closed datagram transport is tried, while there is traffic for it.
 const PROBE_EVERY: Duration = Duration::from_secs(1);
 /// A loss adds this much strain, and a payload that comes by datagram takes one away.
@@ -46,7 +47,7 @@ pub struct PathMonitor {
     strain: u32,
     /// How many payloads had been sent at the last look.
     sent: u64,
-    /// When the first payload left since the last one came.
+    /// Since when answers have been due and none has come.
     unanswered_since: Option<Moment>,
 }
 
@@ -115,8 +116,8 @@ impl PathMonitor {
             return None;
         }
         self.probe_at = now + PROBE_EVERY;
+        let waited = now - *self.unanswered_since.get_or_insert(now);
         if mem::replace(&mut self.sent, self.channel.sent()) != self.sent {
-            let waited = now - *self.unanswered_since.get_or_insert(now);
             self.channel.ask_with_next_payload(!period.is_zero() && waited + period >= WAIT_OF_A_BATCH);
         }
         if !awaits_answers {

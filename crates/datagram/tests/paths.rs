@@ -235,6 +235,21 @@ fn with_send_windows_each_batch_gets_one_datagram_back_even_while_the_shard_stal
 }
 
 #[test]
+fn answers_that_take_longer_than_a_send_window_bring_no_question() {
+    let mut world = World { period: 4 * TICK, ..World::opened() };
+    for _ in 0..10 {
+        // Each is answered just after the next has left.
+        world.is_shard_stalled = true;
+        world.run(1, 6);
+        world.run(3, 0);
+        world.run(1, 6);
+        world.is_shard_stalled = false;
+        world.run(7, 0);
+    }
+    assert_eq!([&world.up, &world.down].map(|line| line.datagram_count), [20, 20]);
+}
+
+#[test]
 fn a_batch_is_cut_to_fit_and_a_large_one_goes_on_the_stream() {
     let mut world = World::opened();
     for requests in [100, 1_000] {

@@ -5,7 +5,7 @@
 //!
 //! The first strike follows the node's usual silences, and brings a ping. The next two follow the time that its pongs usually take,
 //! which a slow shard does not lengthen. So on a quiet network a node is *suspected* after a fifth of the
-//! gateway's patience. That counts only if another node can take over. After all of its patience the node is *silent*.
+//! gateway's patience, or a few milliseconds later with send windows. That counts only if another node can take over. After all of its patience the node is *silent*.
 //!
 //! Such a node loses its new requests to the standby at once, but keeps its connection for a while. Most
 //! silences are pauses, and thousands of gateways redialling is the last thing that a waking node needs.
@@ -13,6 +13,7 @@
 use std::mem;
 use std::time::Duration;
 
+use datagram::FIRST_WAIT;
 use rand::Rng;
 use types::gateway::{Inbox, MAX_MESSAGE_BYTES, Outbox, Tag, ToGateway, ToNode, VERSION};
 use types::{ClusterId, Malformed, Moment, NodeId, Patience, Request};
@@ -115,11 +116,14 @@ impl Session {
             }
             None => suspicion - first,
         };
+        // By then a batch has asked for a sign of life, which costs the node much less than a ping.
+        let after_batch = if self.period.is_zero() { Duration::ZERO } else { FIRST_WAIT + self.period };
+        let to_ping = after_batch.clamp(first, even);
         match self.strikes {
             0 if self.is_stalled || !self.serving => even,
-            0 => first,
+            0 => to_ping,
             1..STRIKES_OF_SUSPICION => for_pong() / (STRIKES_OF_SUSPICION - 1),
-            STRIKES_OF_SUSPICION => patience - first - for_pong() + self.lag.round_trip(),
+            STRIKES_OF_SUSPICION => patience - to_ping - for_pong() + self.lag.round_trip(),
             _ => HANG_UP_AFTER,
         }
     }
