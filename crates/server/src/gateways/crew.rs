@@ -3,8 +3,9 @@
 //! A survivor needs twice the threads that it needed before, and needs them within milliseconds. But each thread at work
 //! costs about a fourteenth of a core, since it wakes in every slot to a cold cache. So the connections are divided into as many
 //! groups as there are threads, and the first few threads share the groups. All are put to work when a surge is seen to come.
-//! Otherwise a thread that finds no rest doubles their number.
-//! It halves again when all agree that half would do.
+//!
+//! Otherwise their number follows the steady work, which is mostly messages. Send windows bound those, so a burst of requests needs
+//! no more threads if each has a third of its time to spare. Nor does the backlog of a pause, which is over before they could help.
 
 use std::io;
 use std::ops::Range;
@@ -16,11 +17,11 @@ use net::Wakeup;
 use types::Moment;
 
 /// The crew grows when a thread has been this busy for this long.
-const GROW_AT_PERCENT: usize = 95;
-const GROW_AFTER: Duration = Duration::from_millis(4);
-/// It shrinks when, over this long, no thread of the smaller crew would have been this busy.
-const SHRINK_BELOW_PERCENT: usize = 80;
-const SHRINK_AFTER: Duration = Duration::from_millis(25);
+const GROW_AT_PERCENT: usize = 85;
+const SPAN: Duration = Duration::from_millis(25);
+/// It shrinks when, for this long, no thread of the smaller crew would have been this busy in any span.
+const SHRINK_BELOW_PERCENT: usize = 70;
+const SHRINK_AFTER: Duration = Duration::from_millis(100);
 /// About so much of a thread's time does not depend on how many groups it has.
 const OVERHEAD_PERCENT: usize = 10;
 
@@ -37,30 +38,21 @@ pub struct Crew {
 /// How busy one thread has been, since the crew got its present size.
 pub struct Timesheet {
     size: usize,
-    to_grow: Span,
-    to_shrink: Span,
-}
-
-#[derive(Clone, Copy)]
-struct Span {
     since: Moment,
     busy: Duration,
 }
 
 impl Timesheet {
     pub fn new(size: usize, now: Moment) -> Self {
-        let span = Span { since: now, busy: Duration::ZERO };
-        Self { size, to_grow: span, to_shrink: span }
+        Self { size, since: now, busy: Duration::ZERO }
     }
-}
 
-impl Span {
-    /// Once it has lasted for `length`, returns what percentage of it was work, and begins anew.
-    fn add(&mut self, work: &Range<Moment>, length: Duration) -> Option<usize> {
+    /// Once it has lasted for a span, returns what percentage of it was work, and begins anew.
+    fn add(&mut self, work: &Range<Moment>) -> Option<usize> {
         self.busy += work.end - work.start;
-        let elapsed = Some(work.end - self.since).filter(|&elapsed| elapsed >= length)?;
+        let elapsed = Some(work.end - self.since).filter(|&elapsed| elapsed >= SPAN)?;
         let percent = self.busy.as_nanos() * 100 / elapsed.as_nanos();
-        *self = Self { since: work.end, busy: Duration::ZERO };
+        *self = Self::new(self.size, work.end);
         Some(percent as usize)
     }
 }
@@ -92,16 +84,15 @@ impl Crew {
     /// Learns that a thread has been at `work`, and changes the size if that is called for.
     pub fn note_work(&self, timesheet: &mut Timesheet, work: Range<Moment>) {
         let (size, groups) = (timesheet.size, self.wakeups.len());
-        if timesheet.to_grow.add(&work, GROW_AFTER) >= Some(GROW_AT_PERCENT) {
-            self.resize(size, groups.min(2 * size), work.end);
-        }
-        let Some(percent) = timesheet.to_shrink.add(&work, SHRINK_AFTER).filter(|_| size > 1) else { return };
+        let Some(percent) = timesheet.add(&work) else { return };
         let half = size.div_ceil(2);
         let for_groups =
             percent.saturating_sub(OVERHEAD_PERCENT) * groups.div_ceil(half) / groups.div_ceil(size);
-        if OVERHEAD_PERCENT + for_groups >= SHRINK_BELOW_PERCENT {
+        if percent >= GROW_AT_PERCENT {
+            self.resize(size, groups.min(2 * size), work.end);
+        } else if OVERHEAD_PERCENT + for_groups >= SHRINK_BELOW_PERCENT {
             self.needed_at.store(work.end.0, Relaxed);
-        } else if work.end - Moment(self.needed_at.load(Relaxed)) > 2 * SHRINK_AFTER {
+        } else if work.end - Moment(self.needed_at.load(Relaxed)) > SHRINK_AFTER {
             self.resize(size, half, work.end);
         }
     }
@@ -147,12 +138,22 @@ mod tests {
     fn it_grows_and_shrinks_step_by_step_unless_it_is_mustered() {
         let crew = Crew::new(8).unwrap();
         assert_eq!(sizes(&crew, 0, [50; 8]), [(0, 1)]);
-        assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (4, 2), (8, 4)]);
-        assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (4, 8)]);
+        assert_eq!(sizes(&crew, 1, [260; 8]), [(0, 1), (25, 2), (50, 4)]);
+        assert_eq!(sizes(&crew, 2, [520; 8]), [(0, 4), (25, 8)]);
         let falling: Vec<_> = sizes(&crew, 3, [50; 8]).into_iter().map(|(_, size)| size).collect();
         assert_eq!(falling, [8, 4, 2, 1]);
         crew.muster(Moment(0) + SLOT * 4_000);
         assert_eq!(sizes(&crew, 4, [520; 8]), [(0, 8)]);
+    }
+
+    #[test]
+    fn the_backlog_of_a_short_pause_puts_no_more_threads_to_work() {
+        let (crew, mut timesheet) = (Crew::new(8).unwrap(), Timesheet::new(1, Moment(0)));
+        for millis in 0..1_000 {
+            let (now, micros) = (Moment(0) + SLOT * millis, if millis % 100 < 10 { 1_000 } else { 600 });
+            crew.note_work(&mut timesheet, now..now + Duration::from_micros(micros));
+            assert_eq!(crew.size(), 1);
+        }
     }
 
     #[test]
