@@ -39,6 +39,10 @@ const NEVER: Moment = Moment(u64::MAX);
 /// lose a node together, and their handshakes would compete with the backlog that the survivors have just been given.
 const LEISURE: Range<Duration> = Duration::from_millis(150)..Duration::from_millis(900);
 
+/// After a batch of so many requests, a gateway expects to use its next send window too. That spares it an `advance`
+/// for the next batch's first request, and costs it one if there is none.
+const BUSY_BATCH: usize = 2;
+
 /// What a gateway's owner may choose.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Options {
@@ -103,7 +107,7 @@ pub struct Gateway<T> {
     fallback: Fallback,
     requests: Requests<T>,
     repeats: Repeats,
-    /// The send window that the queued requests wait for.
+    /// The send window that the queued requests wait for, or the next ones will.
     send_at: Option<Moment>,
     /// Until then it dials only if no node serves it.
     at_leisure_until: Moment,
@@ -172,7 +176,7 @@ impl<T> Gateway<T> {
         Err(Completion::new(token, Answer::undecided(refusal), None))
     }
 
-    /// Whether requests are waiting for the gateway's send window. Another `submit` then needs no `advance` before
+    /// Whether it waits for a send window. Another `submit` then needs no `advance` before
     /// that window, unless its deadline comes sooner.
     pub fn awaits_send_window(&self) -> bool {
         self.send_at.is_some()
@@ -181,8 +185,12 @@ impl<T> Gateway<T> {
     /// Takes the next bytes that arrived on a connection. Even none are a sign of life.
     pub fn handle_bytes(&mut self, now: Moment, connection: ConnectionId, bytes: &[u8]) {
         let Some(link) = self.link_of(connection) else { return };
+        let period = self.links[link].period();
         if let Err(trouble) = self.links[link].receive(now, link, bytes, &mut self.requests) {
             self.close(now, link, Some(trouble));
+        }
+        if self.links[link].period() != period && !self.requests.has_queued() {
+            self.send_at = None;
         }
     }
 
@@ -413,16 +421,21 @@ impl<T> Gateway<T> {
     }
 
     fn send_in_window(&mut self, now: Moment) {
-        let Some(active) = self.route.active().filter(|_| self.requests.has_queued()) else { return };
+        let Some(active) = self.route.active() else { return };
+        if !self.requests.has_queued() {
+            self.send_at.take_if(|&mut send_at| send_at <= now);
+            return;
+        }
         if now < *self.send_at.get_or_insert_with(|| self.links[active].next_send_window(now)) {
             return;
         }
         self.requests.prefetch_queued();
         self.route.note_use();
         let mut standby = self.route.standby().filter(|&id| self.links[id].has_space());
+        let is_busy = self.requests.queued() >= BUSY_BATCH && !self.links[active].period().is_zero();
         while self.links[active].has_space() {
             let Some((id, tag, request)) = self.requests.next_attempt(active, standby) else {
-                self.send_at = None;
+                self.send_at = is_busy.then(|| self.links[active].next_send_window(Moment(now.0 + 1)));
                 return;
             };
             self.links[id].send(now, tag, &request);

@@ -124,6 +124,10 @@ impl<T> Requests<T> {
         !self.queue.is_empty()
     }
 
+    pub fn queued(&self) -> usize {
+        self.queue.len()
+    }
+
     pub fn next_deadline(&self) -> Moment {
         self.timers.peek().map_or(NEVER, |&Reverse((due, _))| due).min(self.untimed_due)
     }
