@@ -135,8 +135,11 @@ impl<T> Gateways<T> {
             ended(now, completion);
         };
         self.turned_away.drain(..).for_each(|refusal| end(self.clock.now(), refusal));
-        // The driver may have read another socket since the last answer, and the thread may have lost its core before that.
-        self.driver.poll(until, |_, completion| end(self.clock.now(), completion))
+        let mut last = None;
+        self.driver.poll_timed(until, |_, at, completion| {
+            last.take_if(|(instant, _)| *instant != at);
+            end(last.get_or_insert_with(|| (at, self.clock.time_of(at))).1, completion)
+        })
     }
 
     #[inline]

@@ -182,6 +182,15 @@ impl<T> Driver<T> {
         until: Moment,
         mut completed: impl FnMut(GatewayIndex, Completion<T>),
     ) -> io::Result<()> {
+        self.poll_timed(until, |index, _, completion| completed(index, completion))
+    }
+
+    /// The same, with the time at which each request ended. It is read after the answer was.
+    pub fn poll_timed(
+        &mut self,
+        until: Moment,
+        mut completed: impl FnMut(GatewayIndex, Instant, Completion<T>),
+    ) -> io::Result<()> {
         let began = self.now();
         self.stir_due(began);
         let has_work = !self.stirred.is_empty();
@@ -201,7 +210,11 @@ impl<T> Driver<T> {
         Ok(())
     }
 
-    fn advance_stirred(&mut self, now: Moment, completed: &mut impl FnMut(GatewayIndex, Completion<T>)) {
+    fn advance_stirred(
+        &mut self,
+        now: Moment,
+        completed: &mut impl FnMut(GatewayIndex, Instant, Completion<T>),
+    ) {
         self.follow_grid();
         for index in self.stirred.drain(..) {
             let entry = &mut self.entries[index.0];
@@ -212,9 +225,7 @@ impl<T> Driver<T> {
                 entry.timer = Some(due);
                 self.timers.push(Reverse((due, index)));
             }
-            while let Some(completion) = entry.gateway.poll_completion() {
-                completed(index, completion);
-            }
+            hand_over(&mut entry.gateway, index, completed);
         }
     }
 
@@ -226,7 +237,11 @@ impl<T> Driver<T> {
         self.poll.poll(&mut self.events, Some(Duration::ZERO))
     }
 
-    fn read_sockets(&mut self, now: Moment, completed: &mut impl FnMut(GatewayIndex, Completion<T>)) {
+    fn read_sockets(
+        &mut self,
+        now: Moment,
+        completed: &mut impl FnMut(GatewayIndex, Instant, Completion<T>),
+    ) {
         self.read_at = now;
         for event in &self.events {
             let (index, node, way) = owner_of(event.token());
@@ -244,9 +259,7 @@ impl<T> Driver<T> {
             if let Err(end) = read {
                 report_end(gateway, now, *connection, &end);
             }
-            while let Some(completion) = gateway.poll_completion() {
-                completed(index, completion);
-            }
+            hand_over(gateway, index, completed);
             *is_busy = true;
             if !mem::replace(is_stirred, true) {
                 self.stirred.push(index);
@@ -345,6 +358,17 @@ impl<T> GatewayEntry<T> {
                 .then(|| stream.flush(now, is_awaited, gateway.period(id.node), buffers))?
         };
         connections.iter_mut().filter_map(flush).fold(gateway.next_deadline(), Moment::min)
+    }
+}
+
+fn hand_over<T>(
+    gateway: &mut Gateway<T>,
+    index: GatewayIndex,
+    completed: &mut impl FnMut(GatewayIndex, Instant, Completion<T>),
+) {
+    let mut now = None;
+    while let Some(completion) = gateway.poll_completion() {
+        completed(index, *now.get_or_insert_with(Instant::now), completion);
     }
 }
 
