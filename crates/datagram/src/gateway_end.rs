@@ -60,6 +60,12 @@ impl GatewayEnd {
         Ok(())
     }
 
+    /// Starts to fetch the memory that [`send`](Self::send) will use.
+    #[inline]
+    pub fn prefetch(&self) {
+        self.path_monitor.iter().for_each(PathMonitor::prefetch);
+    }
+
     /// Sends whole `messages`, each by the way that suits it.
     #[inline]
     pub fn send(&mut self, messages: &[u8], datagram: impl FnMut(&[&[u8]])) {

@@ -75,6 +75,11 @@ impl PathMonitor {
         &mut self.channel
     }
 
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.channel.prefetch();
+    }
+
     /// As [`ReliableChannel::handle_note`]. Returns the batch that it brings, if that has not come before.
     #[inline]
     pub fn handle_note<'a>(&mut self, way: Way, note: &'a [u8]) -> Result<Option<Framed<'a>>, Malformed> {

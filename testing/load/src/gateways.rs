@@ -113,6 +113,12 @@ impl<T> Gateways<T> {
         }
     }
 
+    /// As [`Driver::prefetch`].
+    #[inline]
+    pub fn prefetch(&self, gateways: &[usize]) {
+        self.driver.prefetch(gateways.iter().copied().map(GatewayIndex));
+    }
+
     /// The request leaves in the next iteration, at the earliest. Its deadline counts from `start`.
     #[inline]
     pub fn submit(&mut self, start: UnixTime, gateway: usize, request: Request<'_>, token: T) {

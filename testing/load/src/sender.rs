@@ -20,6 +20,8 @@ const SENDS_PER_ITERATION: usize = 8192;
 /// Beyond this many unanswered or unsettled requests, further ones wait, and are counted as late.
 const MOST_PENDING: usize = 4 << 20;
 const BATCH: usize = 1024;
+/// The gateways of so many arrivals are fetched into the cache together.
+const PREFETCHED: usize = 16;
 /// The longest that a sender sleeps, or keeps answers from the recorder.
 const NAP: Duration = Duration::from_millis(10);
 /// How soon it looks again for arrivals when the dispatcher has none at hand.
@@ -133,7 +135,10 @@ impl Sender {
     }
 
     fn send_due(&mut self, now: UnixTime) {
-        for _ in 0..SENDS_PER_ITERATION.min(self.space()) {
+        for place in 0..SENDS_PER_ITERATION.min(self.space()) {
+            if place % PREFETCHED == 0 {
+                self.prefetch_due(now);
+            }
             let Some(arrival) = self.arrivals.take_due(now) else { return };
             let attempt = Attempt { arrival, sent: now, phase: Phase::Load };
             if arrival.must_not_be_sent() {
@@ -142,6 +147,15 @@ impl Sender {
                 self.send(attempt);
             }
         }
+    }
+
+    fn prefetch_due(&self, now: UnixTime) {
+        let due = self.arrivals.batch[self.arrivals.taken..].iter().take_while(|it| it.at_ns <= now.0);
+        let (mut gateways, mut count) = ([0; PREFETCHED], 0);
+        for (gateway, arrival) in gateways.iter_mut().zip(due) {
+            (*gateway, count) = ((arrival.gateway / self.senders) as usize, count + 1);
+        }
+        self.gateways.prefetch(&gateways[..count]);
     }
 
     fn settle_due(&mut self, now: UnixTime) {

@@ -5,6 +5,7 @@
 
 mod endpoints;
 mod path;
+mod prefetch;
 mod stream;
 
 use std::cmp::Reverse;
@@ -155,6 +156,12 @@ impl<T> Driver<T> {
         self.entries[index.0].gateway.submit(request, deadline, token)
     }
 
+    /// Starts to fetch the memory that a `submit` to each of these gateways will use. That pays if a thread has hundreds.
+    #[inline]
+    pub fn prefetch(&self, gateways: impl Iterator<Item = GatewayIndex> + Clone) {
+        prefetch::to_submit(&self.entries, gateways);
+    }
+
     /// Polls until every gateway has a node that serves. Call it before the first request.
     ///
     /// It gives up after `limit`, or as soon as all nodes say that a gateway is set up wrongly.
@@ -196,7 +203,7 @@ impl<T> Driver<T> {
         let has_work = !self.stirred.is_empty();
         let sends_first = has_work && began - self.read_at < JUST_READ;
         if sends_first {
-            self.advance_stirred(began, &mut completed);
+            self.advance_stirred(began, true, &mut completed);
         }
         let next_timer = self.timers.peek().map_or(until, |&Reverse((due, _))| due.min(until));
         self.wait_for_events(if has_work { Duration::ZERO } else { next_timer - began })?;
@@ -206,17 +213,22 @@ impl<T> Driver<T> {
         if !sends_first {
             self.stir_due(now);
         }
-        self.advance_stirred(now, &mut completed);
+        self.advance_stirred(now, !sends_first, &mut completed);
         Ok(())
     }
 
+    /// Unless it `is_sending`, the gateways are those whose sockets it has just read.
     fn advance_stirred(
         &mut self,
         now: Moment,
+        is_sending: bool,
         completed: &mut impl FnMut(GatewayIndex, Instant, Completion<T>),
     ) {
         self.follow_grid();
-        for index in self.stirred.drain(..) {
+        for (place, &index) in self.stirred.iter().enumerate() {
+            if is_sending && place % prefetch::AT_ONCE == 0 {
+                prefetch::to_send(&self.entries, self.stirred[place..].iter().copied());
+            }
             let entry = &mut self.entries[index.0];
             entry.is_stirred = false;
             let due = entry.advance(now, index, &self.endpoints, self.poll.registry(), &mut self.buffers);
@@ -227,6 +239,7 @@ impl<T> Driver<T> {
             }
             hand_over(&mut entry.gateway, index, completed);
         }
+        self.stirred.clear();
     }
 
     /// The poll's own timeout counts whole milliseconds, too coarse for send windows, so this waits on the poll.
@@ -243,7 +256,12 @@ impl<T> Driver<T> {
         completed: &mut impl FnMut(GatewayIndex, Instant, Completion<T>),
     ) {
         self.read_at = now;
-        for event in &self.events {
+        let mut ahead = self.events.iter().map(|event| owner_of(event.token()).0);
+        for (place, event) in self.events.iter().enumerate() {
+            if place % prefetch::AT_ONCE == 0 {
+                prefetch::to_receive(&self.entries, ahead.clone());
+                ahead.nth(prefetch::AT_ONCE - 1);
+            }
             let (index, node, way) = owner_of(event.token());
             let GatewayEntry { gateway, connections, is_stirred, .. } = &mut self.entries[index.0];
             let Some(Connection { id: connection, stream, is_busy }) = leading_to(connections, node) else {

@@ -31,7 +31,7 @@ impl Default for Buffers {
 #[derive(Debug)]
 pub struct Path {
     socket: UdpSocket,
-    keys: GatewayKeys,
+    pub keys: GatewayKeys,
 }
 
 impl Path {

@@ -55,6 +55,18 @@ impl Stream {
         Ok(Self { path: None, end: GatewayEnd::default(), is_writable: false, tls })
     }
 
+    /// Starts to fetch what a datagram that is sent, or else received, will use.
+    #[inline]
+    pub fn prefetch(&self, to_send: bool) {
+        let Some(Path { keys, .. }) = &self.path else { return };
+        if to_send {
+            keys.prefetch_to_encrypt();
+            self.end.prefetch();
+        } else {
+            keys.prefetch_to_decrypt();
+        }
+    }
+
     /// Passes on the messages that have come by datagram.
     #[inline]
     pub fn read_datagrams(

@@ -315,6 +315,11 @@ impl Link {
         self.outbox.push(tag, request);
     }
 
+    #[inline]
+    pub fn prefetch_outbox(&self) {
+        self.outbox.prefetch();
+    }
+
     pub fn offer_output(&mut self, write: &mut impl FnMut(ConnectionId, &[u8]) -> usize) {
         if !self.outbox.unsent().is_empty() {
             let written = write(self.id, self.outbox.unsent());

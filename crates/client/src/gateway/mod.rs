@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime};
+use types::{Answer, ClusterId, Grid, Moment, NodeId, NodeSet, Outcome, Request, RequestId, UnixTime, cache};
 
 use self::link::Link;
 use self::links::{LinkId, LinkSet, Links, MAX_CANDIDATES};
@@ -283,6 +283,25 @@ impl<T> Gateway<T> {
         self.link_to(self.links.all(), node)?.trouble()
     }
 
+    /// Starts to fetch what any `advance` reads, beyond the gateway itself.
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.open.iter().for_each(|id| cache::prefetch(&self.links[id]));
+        self.route.prefetch();
+        self.requests.prefetch_lists();
+    }
+
+    /// The same for what sending reads, once that has come.
+    #[inline]
+    pub(crate) fn prefetch_to_send(&self) {
+        self.route.active().into_iter().for_each(|id| self.links[id].prefetch_outbox());
+        self.requests.prefetch_queued();
+    }
+
+    pub(crate) fn requests(&self) -> &Requests<T> {
+        &self.requests
+    }
+
     fn link_to(&self, among: LinkSet, node: NodeId) -> Option<&Link> {
         self.links.find(among, node).map(|link| &self.links[link])
     }
@@ -429,7 +448,6 @@ impl<T> Gateway<T> {
         if now < *self.send_at.get_or_insert_with(|| self.links[active].next_send_window(now)) {
             return;
         }
-        self.requests.prefetch_queued();
         self.route.note_use();
         let mut standby = self.route.standby().filter(|&id| self.links[id].has_space());
         let is_busy = self.requests.queued() >= BUSY_BATCH && !self.links[active].period().is_zero();

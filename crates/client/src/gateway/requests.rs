@@ -9,6 +9,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use std::mem;
 use std::time::Duration;
 
+use types::cache::Address;
 use types::gateway::Tag;
 use types::{AccountId, Answer, Class, Kind, Malformed, Moment, NodeId, Outcome, Request, RequestId};
 
@@ -133,7 +134,7 @@ impl<T> Requests<T> {
     }
 
     pub fn poll_completion(&mut self) -> Option<Completion<T>> {
-        self.completions.pop_front()
+        pop_and_rewind(&mut self.completions)
     }
 
     pub fn insert(&mut self, request: Request<'_>, deadline: Moment, token: T) {
@@ -147,7 +148,6 @@ impl<T> Requests<T> {
             });
             tag
         });
-        self.free.last().into_iter().for_each(|&next| self.prefetch(next));
         let Request { kind, id, account, amount, payload } = request;
         let place = &mut self.places[tag.0 as usize];
         payload.clone_into(&mut place.payload);
@@ -182,6 +182,27 @@ impl<T> Requests<T> {
         self.queue.iter().take(PREFETCHED).for_each(|&tag| self.prefetch(tag));
     }
 
+    /// Starts to fetch the ends of its lists, where the next request or answer will go.
+    #[inline]
+    pub fn prefetch_lists(&self) {
+        self.free.last().into_iter().for_each(|tag| Address::of(tag).prefetch());
+        Address::of(self.queue.as_slices().0).prefetch();
+    }
+
+    /// The same for the place that the next request will get.
+    #[inline]
+    pub fn prefetch_free(&self) {
+        self.free.last().into_iter().for_each(|&next| self.prefetch(next));
+    }
+
+    /// The same for the memory of the next few completions.
+    #[inline]
+    pub fn prefetch_completions(&self) {
+        let (first, bytes) =
+            (self.completions.as_slices().0, size_of::<Completion<T>>() * self.live.min(PREFETCHED / 2));
+        (0..bytes.div_ceil(64)).for_each(|line| Address::of(first).lines_on(line).prefetch());
+    }
+
     /// The next request to send, and on which of the two links. From here on it may land.
     pub fn next_attempt(
         &mut self,
@@ -189,7 +210,7 @@ impl<T> Requests<T> {
         standby: Option<LinkId>,
     ) -> Option<(LinkId, Tag, Request<'_>)> {
         loop {
-            let tag = self.queue.pop_front()?;
+            let tag = pop_and_rewind(&mut self.queue)?;
             let place = &mut self.places[tag.0 as usize];
             place.is_in_queue = false;
             let Some(live) = place.live.as_mut().filter(|live| live.stage == Stage::Queued) else { continue };
@@ -367,4 +388,13 @@ impl<T> Requests<T> {
     fn tags(&self) -> impl Iterator<Item = Tag> + use<T> {
         (0..self.places.len() as u32).map(Tag)
     }
+}
+
+/// An emptied ring begins at its start again, so that it keeps to a few cache lines however large it once grew.
+#[inline]
+fn pop_and_rewind<T>(ring: &mut VecDeque<T>) -> Option<T> {
+    if ring.is_empty() {
+        ring.clear();
+    }
+    ring.pop_front()
 }

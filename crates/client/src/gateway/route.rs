@@ -18,6 +18,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use rand::Rng;
+use types::cache::Address;
 use types::{Grid, Moment, NodeId};
 
 use super::backoff::Backoff;
@@ -106,6 +107,14 @@ impl Route {
     /// Notes that a request has been sent. Until then it goes to the best node at once, whichever has greeted first.
     pub fn note_use(&mut self) {
         self.is_used = true;
+    }
+
+    /// Starts to fetch what [`choose`](Self::choose) reads.
+    #[inline]
+    pub fn prefetch(&self) {
+        [Address::of(&self.order[..]), Address::of(&self.replica_sets[..])]
+            .into_iter()
+            .for_each(Address::prefetch);
     }
 
     pub fn wanted(&self) -> LinkSet {
