@@ -204,7 +204,7 @@ impl Plan {
         self.sharing.as_ref().map_or(Part::WHOLE, |sharing| sharing.part)
     }
 
-    /// A trace's `rate` is not known ahead, so it gets all that the tool may take: a little under half, as the
+    /// A trace's `rate` is not known ahead, so it gets all that the tool may take: a third, as the
     /// nodes often share the machine. A part has its machine to itself, and leaves one core for recording.
     pub(crate) fn senders(&self, rate: Option<f64>) -> usize {
         /// Until send windows begin, each request of many gateways is a message of its own, and a thread can send 70,000.
@@ -212,7 +212,7 @@ impl Plan {
         /// Their handshakes take a thread about half a second.
         const GATEWAYS_PER_SENDER: u32 = 500;
         let cores = net::host::usable_cores();
-        let cores = if self.sharing.is_some() { cores - 1 } else { cores * 7 / 16 };
+        let cores = if self.sharing.is_some() { cores - 1 } else { (cores + 1) / 3 };
         let (parts, gateways) = (f64::from(self.part().count()), self.part().among(self.gateways).len());
         let wanted = rate.map_or(usize::MAX, |rate| (rate / parts / RATE_PER_SENDER).ceil() as usize);
         let wanted = wanted.max(gateways / GATEWAYS_PER_SENDER as usize);
