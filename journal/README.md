@@ -110,6 +110,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [edge-speed](decisions/edge-speed.md), [fast-import](decisions/fast-import.md) | The other interfaces. |
 | [peers](runs/peers.md) | Raft, etcd and PostgreSQL on the same job. |
 | [core-thread](decisions/core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
+| [kernel-time](decisions/kernel-time.md) | Why a gateway's message costs the kernel twice what a probe's does, and what could be saved. |
 | [quick-crew](decisions/quick-crew.md) | Should the crew of I/O threads grow slowly? |
 | [datagram-budget](decisions/datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
 | [gentle-splits](decisions/gentle-splits.md) | Why did a split hurt payments? |

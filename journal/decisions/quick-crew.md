@@ -1,5 +1,7 @@
 # Should the crew of I/O threads grow slowly?
 
+*The rule is replaced in [kernel-time.md](kernel-time.md).*
+
 **No. Slow growth saved about 0.6 cores at the peak, but doubled the p99 at lower rates, so that no rate held 10 ms.** It is taken back. 2027-01-08; this replaces that part of [core-thread.md](core-thread.md).
 
 We had chosen it from runs at 2 million a second and more. [The final runs](../runs/peak-of-release-0.3.md) then gave 11 ms even at 0.5 million. At such rates the crew is small, and a burst of up to 25 ms is nearly over before it grows.
