@@ -28,6 +28,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [loss-handling](decisions/loss-handling.md) | What happens at the fourth lost packet. |
 | [masking-losses](decisions/masking-losses.md) | Retransmission on request, against repeats ahead of need. |
 | [when-to-apply](decisions/when-to-apply.md) | After the commit, against on arrival with undo. |
+| [pledges](decisions/pledges.md) | An answer after one sync: each member syncs the digest of the results with the entry. |
 | [pauses](decisions/pauses.md) | Waiting out 40 ms, against evicting at once. The next entry has replaced it. |
 | [fast-failover](decisions/fast-failover.md) | A count of missed frames that follows the jitter. [Every run](data/fast-failover.md). |
 | [sites](decisions/sites.md), [sick-sites](decisions/sick-sites.md) | Surviving the loss of a site, and leaving one that is sick. |

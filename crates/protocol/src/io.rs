@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use storage::{Checkpoint, Job, PartId};
 use types::feed::Ranges;
 use types::{
-    ArbiterRequest, ClusterId, Entry, Epoch, Grid, HashKey, Moment, NodeId, Place, Point, ReplicaId,
+    ArbiterRequest, ClusterId, Decided, Entry, Epoch, Grid, HashKey, Moment, NodeId, Place, Point, ReplicaId,
     Settings, ShardId, Slot, Tuning, UnixTime,
 };
 
@@ -207,4 +207,7 @@ pub struct LogRange {
     pub covered_bytes: u64,
     /// The `after` of the next few ranges, so that they can be asked for together.
     pub next_starts: Vec<Slot>,
+    /// The source's [pledges](crate::Pledges) for these entries. Since version 17.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub pledges: Vec<Decided>,
 }

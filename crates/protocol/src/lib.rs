@@ -49,6 +49,7 @@ pub use node::{FeedService, Node, Workload};
 pub use ordering::agreement::Agreement;
 pub use ordering::in_flight::{admission_limit, batch_cost, sequencer_limit};
 pub use ordering::loan::{Applied, Loan};
+pub use ordering::pledges::{Finding, Pledges};
 pub use ordering::sequencer::{Batch, Reply};
 pub use status::{CheckpointStatus, Counters, Holdup, Progress, Stage, State, Status};
 pub use timing::{AwakeClock, Timing};

@@ -34,6 +34,8 @@ pub struct Timing {
     pub entry_in_gap: Duration,
     /// A member whose log has been idle for this long follows its last entries with an empty batch (10 ms).
     pub end_mark: Duration,
+    /// An entry's write waits this long for its [pledge](crate::Pledges) (0.5 ms), and then until the member next wakes.
+    pub pledge: Duration,
 
     /// A silence this long marks a replica as crashed, for its peers (50.5 ms).
     pub crash: Duration,
@@ -217,6 +219,7 @@ impl Timing {
             idle_entry: millis(4_000),
             entry_in_gap: millis(1_000),
             end_mark: slot * 10,
+            pledge: slot / 2,
             crash,
             suspect,
             missed: suspect / 2,

@@ -44,7 +44,7 @@ pub struct Point {
 }
 
 /// What a ledger made of one entry's commands.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Decided {
     /// The entry's slot.
     pub slot: Slot,
@@ -53,6 +53,9 @@ pub struct Decided {
 }
 
 impl Decided {
+    /// The length of the encoding.
+    pub const BYTES: usize = 16;
+
     /// Each as `slot u64 | digest u64`.
     pub fn encode(all: impl IntoIterator<Item = Self>) -> Vec<u8> {
         all.into_iter().flat_map(|it| [it.slot.0, it.digest.0]).flat_map(u64::to_le_bytes).collect()

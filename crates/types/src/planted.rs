@@ -36,6 +36,10 @@ pub enum Bug {
     AnswerBeforeCommit,
     /// Rule 4: digests that disagree are ignored.
     IgnoreDigests,
+    /// Rule 4: a member tells of its pledge before its disk has synced that.
+    PledgeBeforeSync,
+    /// Rule 4: a replay is held only to records.
+    ReplayIgnoresPledges,
     /// Rule 5: one machine's wall clock sets a new epoch's ledger time, forward or backward.
     TrustOneClock,
     /// Rule 5: the local monotonic clock carries other machines' readings forward.

@@ -1,14 +1,14 @@
 //! Rule 4: noticing that replicas disagree, and stopping their shard.
 //!
 //! Logs and results are compared on the path of every request, in `open` and `sequencer`. Whole states are compared
-//! here, and a replay is held to what the log records.
+//! here, and a replay is held to what the log records, or else to its pledges.
 
 use types::planted::Bug;
 use types::{Point, ReplicaId, Slot, Version};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::transport::datagram::Report;
-use crate::{Disagreement, Event, Fatal};
+use crate::{Disagreement, Event, Fatal, Finding};
 
 impl Node {
     /// Rule 4, for what another member's report shows. `earlier` is the checkpoint that it reported before as a member.
@@ -30,11 +30,22 @@ impl Node {
     pub(super) fn check_results(&mut self) {
         let is_displaced = self.is_displaced();
         let ShardState::Loaded(LocalCopy::Replica(replica), role) = &mut self.shard_state else { return };
-        let Some(ledger) = replica.ledger.here_mut().filter(|_| !self.has_diverged) else { return };
-        if let Some(slot) =
-            ledger.differs_at().filter(|&it| Some(it) > self.cx.config.tuning.trust_replay_through)
-        {
-            return self.stop_alone(slot);
+        let Some(ledger) = replica.ledger.here_mut().filter(|_| !self.is_mute) else { return };
+        let trusted = self.cx.config.tuning.trust_replay_through;
+        let finding = match (ledger.differs_at().filter(|&it| Some(it) > trusted), &*role) {
+            (Some(slot), _) => Finding::Differs(slot),
+            (None, Role::Open(open)) => open.judge_replay(self.cx.me(), ledger, &replica.log, trusted),
+            (None, _) => Finding::Sound,
+        };
+        // It pledges after an alarm too, as only that can show a restarted peer that its own pledge was wrong.
+        if let (Finding::Sound, Role::Open(open)) = (finding, &*role) {
+            open.pledge(ledger, &mut replica.log);
+        }
+        match finding {
+            _ if self.has_diverged => return,
+            Finding::Differs(slot) => return self.stop_alone(slot),
+            Finding::InDoubt => return,
+            Finding::Sound => {}
         }
         let checked = match role {
             Role::Open(open) => match open.check(self.cx.me(), ledger) {

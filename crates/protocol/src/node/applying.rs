@@ -32,7 +32,8 @@ impl Node {
         let takes_long =
             (run.is_some() && !is_large) || (may_checkpoint && replica.checkpoints.is_under_way());
         // In a change of epoch, each step may make the next one possible.
-        self.has_put_off_work = gives_way && (takes_long || !is_open);
+        let goes_first = run.is_some() && matches!(role, Role::Open(open) if open.applies_before_sending());
+        self.has_put_off_work = gives_way && !goes_first && (takes_long || !is_open);
         if self.has_put_off_work {
             return true;
         }
@@ -74,7 +75,10 @@ impl Node {
 
     /// Whether it needs the result of its [`Action::Apply`] at once. If not, that can wait until it next advances anyway.
     pub fn awaits_ledger(&self) -> bool {
-        self.shard_state.replica().is_some_and(Replica::awaits_ledger)
+        match &self.shard_state {
+            ShardState::Loaded(_, Role::Open(open)) if open.has_pledges() => true,
+            other => other.replica().is_some_and(Replica::awaits_ledger),
+        }
     }
 
     /// Its own sequencer may want results of an earlier epoch (Rule 7). Only those of an open one are compared (Rule 4).

@@ -16,6 +16,12 @@ impl Node {
         let is_its_name = self.cx.grid().replica_id(from, self.cx.shard()) == Some(request.from.as_replica());
         let is_known =
             is_its_name && request.shard == self.cx.shard() && self.cx.known().contains(request.from);
+        // The reply has the pledges that the log has now, and no entry that is not yet durable.
+        if let (CopyRequest::Entries { .. }, ShardState::Loaded(copy, Role::Open(open))) =
+            (&request.request, &mut self.shard_state)
+        {
+            open.note_fetch(copy.log());
+        }
         if let Some(job) = self.job_for_feed(call, &request.request).filter(|_| is_known) {
             return self.cx.run(job);
         }

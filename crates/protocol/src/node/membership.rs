@@ -171,7 +171,7 @@ impl Node {
         }
         let members = configuration.member_set();
         cx.tell(Event::Began { epoch: configuration.epoch, members: cx.names(members) });
-        let mut open = OpenEpoch::new(cx, configuration);
+        let mut open = OpenEpoch::new(cx, configuration, copy.log());
         let has_copies = members.len() >= configuration.settings.min_copies.into();
         let may_answer = has_copies && !self.has_diverged && !cx.is_witness();
         self.requests.begin_epoch(cx, configuration, &mut open, may_answer);

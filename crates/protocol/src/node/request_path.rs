@@ -87,6 +87,7 @@ impl RequestPath {
         open.deliver(&mut self.sequencer)?;
         let is_cut_short = open.append(cx, configuration, log, allowed, has_time);
         open.confirm(cx.me(), &mut self.sequencer, log.durable().slot.min(allowed))?;
+        open.confirm_pledges(cx.me(), log);
         open.commit(log, &mut self.sequencer)?;
         Ok(is_cut_short)
     }

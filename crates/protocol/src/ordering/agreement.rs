@@ -5,7 +5,8 @@
 //! and fetched like the rest of the log, and every replay is held to it. Nothing is recorded before it is matched, or a wrong
 //! replica could make the log contradict the sound ones.
 //!
-//! A result is *checked*, and may leave, once every member has synced its record.
+//! A result is *checked*, and may leave, once every member has synced its record. An answer may leave sooner, on their
+//! [pledges](crate::ordering::pledges).
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,7 +24,7 @@ pub struct Agreement {
     applied: BTreeMap<ReplicaId, Option<Slot>>,
     /// Whoever has told them, until they are matched.
     unmatched: BTreeMap<Slot, Digest>,
-    /// Only the replica that records has these.
+    /// Only the replica that records has these, and a witness, which pledges them.
     unrecorded: Option<VecDeque<Decided>>,
     /// Whether a result needs its record to be checked, and not only its match.
     needs_record: bool,
@@ -39,7 +40,7 @@ impl Agreement {
         Self {
             applied: members.replicas().iter().map(|it| (it, None)).collect(),
             unmatched: BTreeMap::new(),
-            unrecorded: (is_first && !configuration.is_interim()).then(VecDeque::new),
+            unrecorded: ((is_first || me.is_witness()) && !configuration.is_interim()).then(VecDeque::new),
             needs_record: members.len() > 1 || configuration.settings.min_copies > 1,
             cut: configuration.last_cut().slot,
         }
@@ -72,7 +73,8 @@ impl Agreement {
         Ok(())
     }
 
-    fn matched(&self) -> Slot {
+    /// Every replica has the same results up to this slot.
+    pub fn matched(&self) -> Slot {
         self.applied.values().copied().min().flatten().unwrap_or_default()
     }
 
@@ -87,6 +89,11 @@ impl Agreement {
     pub fn is_record_due(&self, may_wait: bool) -> bool {
         let enough = if may_wait && !self.needs_record { MOST_IN_A_RECORD / 2 } else { 1 };
         self.unrecorded.as_ref().is_some_and(|it| it.len() >= enough)
+    }
+
+    /// For a witness: the digests up to `slot` that have been matched since the last call.
+    pub fn take_matched(&mut self, slot: Slot) -> impl Iterator<Item = Decided> {
+        std::iter::from_fn(move || self.unrecorded.as_mut()?.pop_front_if(|it| it.slot <= slot))
     }
 
     /// What the next entry records, encoded.

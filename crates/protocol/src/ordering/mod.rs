@@ -9,6 +9,7 @@ pub(crate) mod merge;
 pub(crate) mod open;
 mod overload;
 pub(crate) mod pending_results;
+pub(crate) mod pledges;
 pub(crate) mod replica;
 pub(crate) mod sequencer;
 pub(crate) mod shard_log;

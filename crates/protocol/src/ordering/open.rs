@@ -2,11 +2,12 @@
 //!
 //! Each member's sequencer closes a slot and sends its commands to the others. Each member merges the frames into an
 //! entry, and confirms it once it is on disk. When all have confirmed the same digest the entry is committed. They apply
-//! it, and tell each sequencer the digest of its commands' results, which it compares with its own. It answers once a
-//! later entry, which [records](crate::ordering::agreement) those results, is committed too.
+//! it, and tell each sequencer the digest of its commands' results, which it compares with its own. It answers once
+//! every member has [pledged](crate::ordering::pledges) those results, or a later entry that [records](crate::ordering::agreement)
+//! them is committed.
 //!
-//! A member with time to spare applies the entry while its disk syncs it, and sends that digest together with its
-//! confirmation. The sequencer's comparison is then the commit, one hop sooner.
+//! A member with time to spare applies the entry before it is committed, and syncs its pledge with it. One message then has its
+//! confirmation, its results and its pledge, so an answer takes one sync and one round trip.
 //!
 //! A witness takes the same part, except that it has no sequencer and no results. Its confirmation counts towards each
 //! commit.
@@ -29,6 +30,7 @@ use crate::membership::peers::Peers;
 use crate::ordering::agreement::Agreement;
 use crate::ordering::merge::Merge;
 use crate::ordering::pending_results::{PendingResults, ResultsOf};
+use crate::ordering::pledges::{Finding, Pledges};
 use crate::ordering::sequencer::{Sequencer, Throttle};
 use crate::ordering::shard_log::ShardLog;
 use crate::transport::link::{Link, Message};
@@ -60,6 +62,9 @@ pub struct OpenEpoch {
     last_confirmed: Option<Slot>,
     pending_results: PendingResults,
     agreement: Agreement,
+    pledges: Pledges,
+    /// The results up to this slot are known to have their records in committed entries.
+    recorded: Slot,
     /// How far this replica has applied, with the digests that it has yet to tell the others.
     untold: Option<(Slot, Vec<Decided>)>,
     /// The entries with a record that are not yet committed, each with the last slot that it records.
@@ -71,7 +76,7 @@ pub struct OpenEpoch {
 }
 
 impl OpenEpoch {
-    pub fn new(cx: &Context, configuration: &Configuration) -> Self {
+    pub fn new(cx: &Context, configuration: &Configuration, log: &ShardLog) -> Self {
         assert!(
             configuration.names(cx.me(), cx.incarnation),
             "only a named incarnation opens an epoch (Rule 8)"
@@ -84,7 +89,7 @@ impl OpenEpoch {
             confirmed: VecDeque::new(),
             top_senders: TopSenders::default(),
         };
-        Self {
+        let mut open = Self {
             member_set,
             members: member_set.iter().map(member).collect(),
             closed,
@@ -99,13 +104,20 @@ impl OpenEpoch {
             last_confirmed: None,
             pending_results: PendingResults::default(),
             agreement: Agreement::new(configuration, cx.me()),
+            pledges: Pledges::new(configuration, cx.me()),
+            recorded: Slot(0),
             // Its first word shows that it is a program which gives any.
-            untold: Some((Slot(0), Vec::new())),
+            untold: (!cx.is_witness()).then(|| (Slot(0), Vec::new())),
             recording: VecDeque::new(),
             // A ledger learns of a split only from an entry.
             wanted: configuration.splits.last().map_or(Slot(0), |split| split.cut.next()),
             next_empty_entry: cx.awake,
+        };
+        if open.pledges.are_shown() && !cx.is_witness() {
+            let pledges = Decided::encode(log.file.pledges_after(Slot(0)));
+            open.links_to_replicas().for_each(|link| link.send(Message::Pledges(&pledges)));
         }
+        open
     }
 
     /// The link to `peer`, if that is another member.
@@ -136,6 +148,37 @@ impl OpenEpoch {
         TopSenders::sum(self.members.iter().map(|member| member.top_senders))
     }
 
+    /// Holds its `ledger`'s replay to the pledges that its `log` has from earlier epochs, except up to the slot that is `trusted`.
+    pub fn judge_replay(
+        &self,
+        me: ReplicaId,
+        ledger: &Ledger,
+        log: &ShardLog,
+        trusted: Option<Slot>,
+    ) -> Finding {
+        let told = self.agreement.applied_by(me).unwrap_or_default();
+        if told >= self.pledges.cut() || Bug::ReplayIgnoresPledges.is_planted() {
+            return Finding::Sound;
+        }
+        let own: Vec<_> = log.file.pledges_after(ledger.recorded_through()).collect();
+        let untold = ledger.decided_after(told.max(trusted.unwrap_or_default())).0;
+        self.pledges.judge(untold, &own, ledger.applied().slot)
+    }
+
+    /// Pledges what its `ledger` has decided since the last call.
+    pub fn pledge(&self, ledger: &Ledger, log: &mut ShardLog) {
+        if let Some(cut) = self.pledges.made_after() {
+            log.file.append_pledges(ledger.decided_after(cut.max(log.file.last_pledge())).0);
+        }
+    }
+
+    /// Takes note that another node is being given durable entries of `log`.
+    pub fn note_fetch(&mut self, log: &ShardLog) {
+        if log.durable().slot > log.file.last_pledge() {
+            self.pledges.waive(log.durable().slot);
+        }
+    }
+
     /// Compares what its own `ledger` has decided since the last call. Returns how far the results are checked.
     pub fn check(&mut self, me: ReplicaId, ledger: &Ledger) -> Result<Slot, Disagreement> {
         let known = self.agreement.applied_by(me).unwrap_or_default();
@@ -145,7 +188,40 @@ impl OpenEpoch {
             *slot = applied;
             self.agreement.hear(me, applied, digests.inspect(|&it| untold.push(it)))?;
         }
+        if self.has_pledging_witness() && self.untold.as_ref().is_some_and(|it| !it.1.is_empty()) {
+            self.tell_decided();
+        }
+        self.recorded = self.recorded.max(ledger.recorded_through());
         Ok(self.agreement.checked(ledger.recorded_through(), ledger.applied().slot))
+    }
+
+    fn tell_decided(&mut self) {
+        if let Some((slot, digests)) = self.untold.take() {
+            let is_for_witnesses = self.has_pledges() && !digests.is_empty();
+            let hearers = if is_for_witnesses { self.member_set } else { self.member_set.replicas() };
+            let digests = Decided::encode(digests);
+            let links = self
+                .members
+                .iter_mut()
+                .filter(|it| hearers.contains(it.id))
+                .filter_map(|it| it.link.as_mut());
+            links.for_each(|link| link.send(Message::Decided(slot, &digests)));
+        }
+    }
+
+    /// Whether its members pledge their results.
+    pub fn has_pledges(&self) -> bool {
+        self.pledges.made_after().is_some()
+    }
+
+    /// Whether a witness's write waits for this replica's results.
+    fn has_pledging_witness(&self) -> bool {
+        self.has_pledges() && !self.member_set.witnesses().is_empty()
+    }
+
+    /// Whether this replica's frame is the whole entry, so that its results can go to a witness in the same datagram.
+    pub fn applies_before_sending(&self) -> bool {
+        self.has_pledging_witness() && self.member_set.replicas().len() == 1
     }
 
     /// Asks for an entry at or after `slot`, even if no command comes.
@@ -168,10 +244,7 @@ impl OpenEpoch {
         if count == 0 {
             return false;
         }
-        if let Some((slot, digests)) = self.untold.take() {
-            let digests = Decided::encode(digests);
-            self.links_to_replicas().for_each(|link| link.send(Message::Decided(slot, &digests)));
-        }
+        self.tell_decided();
         // The slots between two epochs were nobody's to close.
         let counted = if std::mem::replace(&mut self.has_closed_any, true) { count } else { 1 };
         cx.counters.slots_closed += counted;
@@ -234,6 +307,7 @@ impl OpenEpoch {
                     Message::Commands(..)
                     | Message::ResultsDigest(..)
                     | Message::Decided(..)
+                    | Message::Pledges(..)
                     | Message::Record(..)
                     | Message::Clocks(..)
                         if id.is_witness() =>
@@ -250,6 +324,14 @@ impl OpenEpoch {
                     Message::ResultsDigest(slot, digest) => sequencer.handle_results(*id, slot, digest),
                     Message::Decided(slot, digests) => {
                         self.agreement.hear(*id, slot, Decided::decode(digests))
+                    }
+                    Message::Pledged(slot, waived) => {
+                        self.pledges.hear(*id, slot, waived);
+                        Ok(())
+                    }
+                    Message::Pledges(pledges) => {
+                        self.pledges.see(*id, Decided::decode(pledges));
+                        Ok(())
                     }
                     Message::Record(slot, digests) => {
                         self.merge.handle_record(slot, digests.to_vec());
@@ -312,6 +394,9 @@ impl OpenEpoch {
             self.recording.extend(entry.recorded().last().map(|last| (slot, last.slot)));
             // Whichever sequencer made it, it serves the readers of every replica.
             self.next_empty_entry = cx.awake + cx.timing.empty_entry;
+            if self.pledges.made_after().is_some() && entry.frames().any(|(_, it)| !it.is_empty()) {
+                log.await_pledge(cx);
+            }
             log.append(cx, entry);
             if self.merge.next().is_some() && !has_time() {
                 return true;
@@ -347,6 +432,21 @@ impl OpenEpoch {
         Ok(())
     }
 
+    /// Gives this member's word on the pledges that its disk has synced. A witness pledges what the replicas have matched.
+    pub fn confirm_pledges(&mut self, me: ReplicaId, log: &mut ShardLog) {
+        let Some(cut) = self.pledges.made_after() else { return };
+        if me.is_witness() {
+            log.file.append_pledges(self.agreement.take_matched(log.end().slot).filter(|it| it.slot > cut));
+        }
+        let slot =
+            if Bug::PledgeBeforeSync.is_planted() { log.file.last_pledge() } else { log.file.pledged() };
+        let waived = self.pledges.waived();
+        if self.pledges.hear(me, slot, waived) {
+            self.tell_decided();
+            self.links_to_replicas().for_each(|link| link.send(Message::Pledged(slot, waived)));
+        }
+    }
+
     /// Commits each entry that every member has confirmed with the same digest.
     pub fn commit(&mut self, log: &mut ShardLog, sequencer: &mut Sequencer) -> Result<(), Disagreement> {
         if Bug::AnswerBeforeCommit.is_planted() {
@@ -367,9 +467,11 @@ impl OpenEpoch {
             sequencer.handle_commit(point.slot);
             if let Some((_, last)) = self.recording.pop_front_if(|(slot, _)| *slot == point.slot) {
                 // The ledger may take a while to come to that entry.
+                self.recorded = self.recorded.max(last);
                 sequencer.handle_checked(self.agreement.checked(last, Slot(0)));
             }
         }
+        sequencer.handle_checked(self.agreement.matched().min(self.pledges.answerable(self.recorded)));
         Ok(())
     }
 

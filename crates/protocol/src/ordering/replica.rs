@@ -132,6 +132,13 @@ impl Replica {
             .is_some_and(|entry| entry.point.slot <= self.log.committed().slot)
     }
 
+    /// Whether its ledger will soon come to the last entry of its log, without waiting for a commit.
+    fn is_about_to_decide(&self, cx: &Context) -> bool {
+        !self.has_backlog()
+            && self.log.tail().len() <= SPECULATIVE_ENTRIES
+            && self.log.tail_bytes() as u64 <= cx.config.tuning.speculation_bytes
+    }
+
     /// Lets the committed entries that the ledger has applied leave the tail, and begins a checkpoint where one is due.
     pub fn settle(&mut self, cx: &Context) {
         let Some(ledger) = self.ledger.here_mut() else { return };
@@ -263,6 +270,9 @@ impl Replica {
             self.ledger.here().is_none_or(|ledger| ledger.speculative() <= self.log.tail().len()),
             "speculative entries are still in the log"
         );
+        if !self.is_about_to_decide(cx) {
+            self.log.hurry();
+        }
         let own = self.checkpoints.replay_from();
         let resting = self.checkpoints.resting();
         self.log.file.rest_from(resting.oldest());

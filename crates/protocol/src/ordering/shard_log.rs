@@ -42,6 +42,8 @@ pub struct ShardLog {
     begun_at: VecDeque<Moment>,
     /// When the last batch was synced.
     synced_at: Moment,
+    /// Until when the next batch waits for a pledge to go with it.
+    held_until: Option<Moment>,
     /// Whether an entry is waiting for space.
     is_blocked: bool,
     /// Whether the last attempt to write left something behind. What has been appended since has yet to be tried.
@@ -63,6 +65,7 @@ impl ShardLog {
             starved_since: None,
             begun_at: VecDeque::new(),
             synced_at: cx.awake,
+            held_until: None,
             is_blocked: false,
             is_write_refused: false,
         }
@@ -128,6 +131,16 @@ impl ShardLog {
         self.tail.push_back(entry);
     }
 
+    /// Has the next batch wait a moment for a pledge, which would otherwise take a sync of its own. No promise rests on that.
+    pub fn await_pledge(&mut self, cx: &Context) {
+        self.held_until.get_or_insert(cx.awake + cx.timing.pledge);
+    }
+
+    /// Ends that wait.
+    pub fn hurry(&mut self) {
+        self.held_until = None;
+    }
+
     /// Takes note that the entries it has up to `slot` are committed.
     pub fn commit(&mut self, slot: Slot) {
         let count = self.tail.partition_point(|entry| entry.point.slot <= slot);
@@ -153,12 +166,13 @@ impl ShardLog {
         assert!(entry.point.slot <= self.committed.slot, "only a committed entry is settled");
         self.tail_bytes -= entry.body.len();
         self.settled = Mark::of(&entry);
+        self.file.forget_pledges(&entry);
     }
 
     /// Once the file is synced, what it contains is final for `epoch`.
     pub fn seal(&mut self, epoch: Epoch) {
         self.file.append_seal(epoch);
-        self.is_blocked = false;
+        (self.is_blocked, self.held_until) = (false, None);
     }
 
     /// Rule 9: drops what lies past the configuration's cuts, and commits what lies within them, unless that is
@@ -168,7 +182,7 @@ impl ShardLog {
             self.file.append_configuration(configuration);
             self.logged_epoch = configuration.epoch;
         }
-        self.is_blocked = false;
+        (self.is_blocked, self.held_until) = (false, None);
         let tail = self.tail.iter().map(Mark::of);
         let Trimmed { keep, committed } =
             trim(configuration, cx.me(), self.settled, self.committed.slot, tail)?;
@@ -198,13 +212,15 @@ impl ShardLog {
         if !self.file.is_writing() {
             self.disk_moved = cx.awake;
         }
-        if let Some(batch) = self.file.poll_batch() {
+        self.held_until.take_if(|until| *until <= cx.awake || self.file.has_pending_pledges());
+        let is_held = self.held_until.is_some();
+        if !is_held && let Some(batch) = self.file.poll_batch().or_else(|| self.file.poll_pledges()) {
             self.begin(cx, batch);
         }
         if let Some(end) = self.file.poll_stamp() {
             cx.run(Job::StampLog(end));
         }
-        self.is_write_refused = !self.file.is_writing() && !self.file.is_synced();
+        self.is_write_refused = !is_held && !self.file.is_writing() && !self.file.is_synced();
     }
 
     fn begin(&mut self, cx: &mut Context, batch: Batch) {

@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use types::{
-    Configuration, Digest, Entry, Epoch, Malformed, Point, Reader, RulesVersion, Slot, UnixTime, tagged,
+    Configuration, Decided, Digest, Entry, Epoch, Malformed, Point, Reader, RulesVersion, Slot, UnixTime,
+    tagged,
 };
 
 use super::dense;
@@ -31,7 +32,8 @@ pub struct Batch {
 #[derive(Debug)]
 pub struct Synced(pub(super) Place);
 
-/// Laid out as `committed u64 | length u32 | notes (tagged) | count u32 | entries`, and then zeros.
+/// Laid out as `committed u64 | length u32 | notes (tagged) | count u32 | entries`, and then zeros. From version 17 on,
+/// `length u32 | pledges` comes before the zeros if there are any.
 #[derive(Debug, Default)]
 pub(crate) struct Contents {
     pub notes: Notes,
@@ -40,6 +42,8 @@ pub(crate) struct Contents {
     pub entries: Vec<Entry>,
     /// Live entries of this batch and earlier ones are committed up to here.
     pub committed: Slot,
+    /// For entries of this batch and earlier ones. Its trim voids none of these.
+    pub pledges: Vec<Decided>,
 }
 
 #[derive(Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -67,6 +71,10 @@ impl Notes {
 
 pub(super) fn entry_bytes(body_bytes: usize) -> usize {
     4 * 8 + 2 + 4 + body_bytes
+}
+
+pub(super) fn pledge_bytes(count: usize) -> usize {
+    if count == 0 { 0 } else { 4 + count * Decided::BYTES }
 }
 
 /// The entry's body in its dense form, or as it is if that is no shorter.
@@ -150,6 +158,11 @@ impl Contents {
             put(&(form | stored.len() as u32).to_le_bytes());
             put(&stored);
         }
+        if !self.pledges.is_empty() {
+            let pledges = Decided::encode(self.pledges.iter().copied());
+            put(&(pledges.len() as u32).to_le_bytes());
+            put(&pledges);
+        }
     }
 
     /// Reads the payloads of a batch's sectors, joined.
@@ -170,6 +183,8 @@ impl Contents {
                 },
             });
         }
-        Ok(Self { notes, entries, committed })
+        let length = reader.u32().unwrap_or(0);
+        let pledges = Decided::decode(reader.bytes(length as usize)?).collect();
+        Ok(Self { notes, entries, committed, pledges })
     }
 }

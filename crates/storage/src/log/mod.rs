@@ -10,6 +10,7 @@ mod dense;
 mod end;
 mod file;
 mod index;
+mod pledges;
 mod replay;
 mod ring;
 
@@ -17,13 +18,14 @@ use std::collections::VecDeque;
 use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
-use types::{Configuration, Entry, Epoch, Point, Slot};
+use types::{Configuration, Decided, Entry, Epoch, Point, Slot};
 
 pub(crate) use batch::Contents;
 pub use batch::{Batch, Synced};
 pub(crate) use end::examine_end;
 pub(crate) use file::{Batches, LogFile, Stored};
 use index::{Index, Span};
+use pledges::Pledges;
 pub(crate) use replay::Replay;
 pub use ring::LogPosition;
 use ring::Place;
@@ -48,6 +50,9 @@ pub struct Log {
     pending_bodies: Vec<Bytes>,
     /// The encoded length of the pending entries.
     pending_bytes: usize,
+    pledges: Pledges,
+    /// The last pledge that has been synced since recovery is of this slot.
+    pledged: Slot,
     scratch: Vec<u8>,
     /// Where the pending batch will go.
     head: LogPosition,
@@ -65,7 +70,7 @@ pub struct Log {
     scrubbed_to: LogPosition,
     /// The same for the free part of the ring.
     scrubbed_ahead_to: LogPosition,
-    /// Whether a batch with entries may be the last one.
+    /// Whether a batch with entries or pledges may be the last one.
     ends_with_entries: bool,
     /// How far jobs of their own have been asked to stamp the first lap, and whether one is at it.
     stamped_to: LogPosition,
@@ -78,6 +83,8 @@ struct InFlight {
     lane: usize,
     /// The last live entry in it or before it.
     written: Point,
+    /// The same for pledges.
+    pledged: Slot,
     is_synced: bool,
 }
 
@@ -143,6 +150,8 @@ impl Log {
             pending: Contents::default(),
             pending_bodies: Vec::new(),
             pending_bytes: 0,
+            pledges: Pledges::default(),
+            pledged: Slot(0),
             scratch: Vec::new(),
             head: live.end,
             written: end,
@@ -188,6 +197,37 @@ impl Log {
         self.pending.entries.push(entry.clone());
     }
 
+    /// Adds the digests of some entries' results (Rule 4). They ride in the next batch, and cause none.
+    pub fn append_pledges(&mut self, pledges: impl IntoIterator<Item = Decided>) {
+        self.pledges.add(pledges);
+        assert!(self.pledges.last() <= self.end().slot, "a pledge is for an entry of the log");
+    }
+
+    /// Those after `slot` that it has not been told to forget, synced or not.
+    pub fn pledges_after(&self, slot: Slot) -> impl Iterator<Item = Decided> {
+        self.pledges.after(slot)
+    }
+
+    /// No pledge is for an entry after this slot.
+    pub fn last_pledge(&self) -> Slot {
+        self.pledges.last()
+    }
+
+    /// The pledges up to this slot are on disk.
+    pub fn pledged(&self) -> Slot {
+        self.pledged
+    }
+
+    /// Whether the next batch has any pledge.
+    pub fn has_pending_pledges(&self) -> bool {
+        self.pledges.unwritten() > 0
+    }
+
+    /// Forgets the pledges whose place the record in a `committed` entry takes.
+    pub fn forget_pledges(&mut self, committed: &Entry) {
+        self.pledges.forget_recorded_by(committed);
+    }
+
     /// Voids every entry so far whose slot is after `keep`'s (Rule 9).
     pub fn append_trim(&mut self, keep: Point) {
         assert!(keep.slot <= self.end().slot, "a trim cannot lengthen the log");
@@ -196,6 +236,9 @@ impl Log {
             self.pending_bytes -= batch::entry_bytes(voided.len());
         }
         self.committed = self.committed.min(keep.slot);
+        self.pledges.trim(keep.slot);
+        self.pledged = self.pledged.min(keep.slot);
+        self.in_flight.iter_mut().for_each(|batch| batch.pledged = batch.pledged.min(keep.slot));
         if keep.slot < self.written.slot {
             self.pending.notes.trim = Some(keep);
             self.index.trim(keep.slot);
@@ -242,23 +285,39 @@ impl Log {
     /// The next batch to write, unless nothing is pending, it must wait for one in flight, or it would overwrite what is kept.
     pub fn poll_batch(&mut self) -> Option<Batch> {
         self.assert_invariants();
-        if self.in_flight.len() == Self::LANES || self.pending.is_empty() {
+        if self.pending.is_empty() { None } else { self.take_pending() }
+    }
+
+    /// A batch for pledges that have no entry to go with. Like an entry, it leaves the last of the ring to a change of epoch.
+    pub fn poll_pledges(&mut self) -> Option<Batch> {
+        let is_due = self.has_pending_pledges() && self.pending.is_empty() && self.has_space_for(0);
+        if is_due { self.take_pending() } else { None }
+    }
+
+    /// The encoded length of the pending entries and pledges.
+    fn payload_bytes(&self) -> usize {
+        self.pending_bytes + batch::pledge_bytes(self.pledges.unwritten())
+    }
+
+    fn take_pending(&mut self) -> Option<Batch> {
+        if self.in_flight.len() == Self::LANES {
             return None;
         }
         let note_bytes = self.pending.notes.bytes();
-        let bytes = batch::bytes_on_disk(note_bytes, self.pending_bytes);
+        let bytes = batch::bytes_on_disk(note_bytes, self.payload_bytes());
         // No end mark follows a seal, so that must itself show that the entries before it were synced.
         let may_overlap = note_bytes == 0 && self.bytes_after(self.synced_head) + bytes <= BATCH_BYTES;
         if bytes > self.free_bytes() || self.is_writing() && !may_overlap {
             return None;
         }
-        self.ends_with_entries = !self.pending.entries.is_empty();
+        let pledges = self.pledges.write();
+        self.ends_with_entries = !self.pending.entries.is_empty() || (note_bytes == 0 && !pledges.is_empty());
         let empty = self.begin_batch(bytes);
         if !self.pending.entries.is_empty() {
             self.index.push(empty.place.start..empty.place.end, &self.pending.entries);
         }
         self.pending_bytes = 0;
-        let contents = Contents { committed: self.committed, ..std::mem::take(&mut self.pending) };
+        let contents = Contents { committed: self.committed, pledges, ..std::mem::take(&mut self.pending) };
         Some(Batch { contents, bodies: std::mem::take(&mut self.pending_bodies), ..empty })
     }
 
@@ -298,7 +357,8 @@ impl Log {
         let lane = self.in_flight.back().map_or(0, |other| (other.lane + 1) % Self::LANES);
         self.written = self.end();
         self.head = place.end;
-        self.in_flight.push_back(InFlight { place, lane, written: self.written, is_synced: false });
+        let (written, pledged) = (self.written, self.pledges.written());
+        self.in_flight.push_back(InFlight { place, lane, written, pledged, is_synced: false });
         assert!(
             self.ring.oldest_beside(self.head) <= self.kept_from,
             "a batch overwrites nothing that is kept"
@@ -322,7 +382,8 @@ impl Log {
         let batch = self.in_flight.iter_mut().find(|it| it.place == synced.0);
         batch.expect("a batch that is synced was in flight").is_synced = true;
         while let Some(durable) = self.in_flight.pop_front_if(|it| it.is_synced) {
-            (self.synced_head, self.synced) = (durable.place.end, durable.written);
+            (self.synced_head, self.synced, self.pledged) =
+                (durable.place.end, durable.written, durable.pledged);
         }
     }
 
@@ -355,7 +416,7 @@ impl Log {
     /// configurations and seals, so that a full log cannot block a change of epoch.
     pub fn has_space_for(&self, body_bytes: usize) -> bool {
         let capacity = self.ring.bytes();
-        let entry_bytes = self.pending_bytes + batch::entry_bytes(body_bytes);
+        let entry_bytes = self.payload_bytes() + batch::entry_bytes(body_bytes);
         let reserve = (capacity / 16).clamp(16 << 10, 16 << 20);
         self.fits_batch(body_bytes)
             && batch::bytes_on_disk(self.pending.notes.bytes(), entry_bytes) + reserve <= self.free_bytes()

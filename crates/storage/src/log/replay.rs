@@ -6,6 +6,7 @@ use std::ops::Range;
 use types::{Entry, Point, Slot};
 
 use super::index::Index;
+use super::pledges::Pledges;
 use super::{Log, LogPosition, Ring, Stored};
 use crate::error::ReadError;
 
@@ -17,6 +18,7 @@ pub(crate) struct Replay {
     /// digests are checked only as they leave.
     queued: VecDeque<Entry>,
     index: Index,
+    pledges: Pledges,
 }
 
 fn check_follows(entry: &Entry, previous: Point) -> Result<Point, ReadError> {
@@ -30,7 +32,8 @@ fn check_follows(entry: &Entry, previous: Point) -> Result<Point, ReadError> {
 impl Replay {
     pub fn new(checkpoint: Point) -> Self {
         let index = Index::new(checkpoint.slot);
-        Self { checkpoint: checkpoint.slot, committed: checkpoint, queued: VecDeque::new(), index }
+        let (queued, pledges) = Default::default();
+        Self { checkpoint: checkpoint.slot, committed: checkpoint, queued, index, pledges }
     }
 
     /// Takes the next batch, and hands over the entries that it shows to be committed.
@@ -45,22 +48,31 @@ impl Replay {
             }
             self.queued.retain(|entry| entry.point.slot <= keep.slot);
             self.index.trim(keep.slot);
+            self.pledges.trim(keep.slot);
         }
+        self.pledges.add(contents.pledges.into_iter().filter(|it| it.slot > self.checkpoint));
         if contents.entries.last().is_some_and(|last| last.point.slot > self.checkpoint) {
             self.index.push(place, &contents.entries);
         }
         self.queued.extend(contents.entries.into_iter().filter(|entry| entry.point.slot > self.checkpoint));
         while let Some(entry) = self.queued.pop_front_if(|entry| entry.point.slot <= contents.committed) {
             self.committed = check_follows(&entry, self.committed)?;
+            self.pledges.forget_recorded_by(&entry);
             committed(entry);
         }
         Ok(())
     }
 
     /// The log whose batches filled `live`, and its entries that are not known to be committed.
-    pub fn finish(self, ring: Ring, live: Range<LogPosition>) -> Result<(Log, VecDeque<Entry>), ReadError> {
+    pub fn finish(
+        mut self,
+        ring: Ring,
+        live: Range<LogPosition>,
+    ) -> Result<(Log, VecDeque<Entry>), ReadError> {
         let end =
             self.queued.iter().try_fold(self.committed, |previous, entry| check_follows(entry, previous))?;
-        Ok((Log::resume(ring, self.index, live, end, self.committed.slot), self.queued))
+        self.pledges.write();
+        let log = Log::resume(ring, self.index, live, end, self.committed.slot);
+        Ok((Log { pledges: self.pledges, ..log }, self.queued))
     }
 }

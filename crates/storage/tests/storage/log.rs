@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use storage::inspect::{self, Event, Standing, Verify};
 use storage::{Done, Job};
-use types::{Epoch, Point, Slot};
+use types::{Decided, Digest, Entry, Epoch, Point, Slot};
 
 use crate::rig::{LOG_BYTES, Rig, configuration, entry_after, intact, recover, recovery, snapshot};
 
@@ -55,6 +55,35 @@ fn a_trim_voids_entries_that_are_synced_in_flight_or_pending() {
     let live = [kept, replacement];
     assert_eq!(rig.read(Slot(0), usize::MAX).unwrap(), live);
     assert_eq!(intact(recover(&disk)).tail, live);
+}
+
+fn pledge_for(entry: &Entry) -> Decided {
+    Decided { slot: entry.point.slot, digest: Digest(entry.epoch.0) }
+}
+
+#[test]
+fn a_pledge_counts_once_its_batch_is_synced_and_until_its_entry_is_trimmed() {
+    let (disk, mut rig) = Rig::new();
+    let on_disk = || intact(recover(&disk)).log.pledges_after(Slot(0)).collect::<Vec<_>>();
+    let (kept, voided) = (rig.append(1, 1), rig.append(1, 1));
+    rig.state.log.append_pledges([pledge_for(&kept)]);
+    rig.sync().unwrap();
+    rig.state.log.append_pledges([pledge_for(&voided)]);
+    assert!(rig.state.log.poll_batch().is_none(), "a pledge alone causes no ordinary write");
+    let in_flight = rig.state.log.poll_pledges().unwrap();
+    assert_eq!((rig.state.log.pledged(), on_disk()), (kept.point.slot, vec![pledge_for(&kept)]));
+
+    rig.trim(kept.point);
+    let replacement = rig.append(2, 1);
+    let Done::Synced(synced) = rig.store.run(Job::Append(in_flight)).unwrap() else { unreachable!() };
+    rig.state.log.handle_synced(synced);
+    assert_eq!(on_disk(), [&kept, &voided].map(pledge_for));
+    assert_eq!(rig.state.log.pledged(), kept.point.slot, "the new entry has the voided one's slot");
+
+    rig.state.log.append_pledges([pledge_for(&replacement)]);
+    rig.sync().unwrap();
+    assert_eq!(rig.state.log.pledged(), replacement.point.slot);
+    assert_eq!(on_disk(), [&kept, &replacement].map(pledge_for));
 }
 
 #[test]

@@ -172,6 +172,8 @@ pub enum ProcessEvent {
     SlowLedger { node: String, span: Duration },
     /// From its next start its ledger opens no account, as if its memory were faulty, until it has stopped for that.
     BreakLedger { node: String },
+    /// From its next start it is sound again.
+    MendLedger { node: String },
     /// Puts the node's slot clock ahead, by an error that steering cannot see.
     SkewClock {
         node: String,

@@ -217,6 +217,7 @@ impl<'a> Player<'a> {
             | StallAtEpochs { node, .. }
             | SlowLedger { node, .. }
             | BreakLedger { node }
+            | MendLedger { node }
             | JumpClocks { node, .. } => self.named(node),
             WeighDrain { nodes, harmful } => {
                 let verdict = self.world.weigh_drain(self.nodes(nodes));
@@ -248,6 +249,7 @@ impl<'a> Player<'a> {
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),
                 StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),
                 BreakLedger { .. } => self.world.break_ledger(node),
+                MendLedger { .. } => self.world.mend_ledger(node),
                 SlowLedger { span, .. } => self.world.slow_ledger(node, **span),
                 SkewClock { span, behind, .. } => self.world.change_layers(node, |faults| {
                     faults.clock.skew_micros = span.as_micros() as i64 * if *behind { -1 } else { 1 }

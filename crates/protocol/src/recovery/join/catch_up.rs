@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Configuration, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot, UnixTime};
+use types::{Configuration, Decided, Entry, Moment, Point, ReplicaId, ReplicaSet, Slot, UnixTime};
 
 use super::choice::SourceChoice;
 use super::pipeline::{Arrival, Pipeline};
@@ -36,6 +36,7 @@ pub enum CatchUpFailure {
 #[derive(Default)]
 struct Fetched {
     entries: VecDeque<Entry>,
+    pledges: Vec<Decided>,
     committed: Slot,
     source_durable: Slot,
     lag_bytes: u64,
@@ -196,7 +197,9 @@ impl CatchUp {
             self.fetched = Fetched::default();
         }
         while let Some(entry) = self.fetched.entries.pop_front_if(|entry| log.admits(entry.body.len())) {
+            let pledge = self.fetched.pledges.iter().find(|it| it.slot == entry.point.slot).copied();
             log.append(cx, entry);
+            log.file.append_pledges(pledge);
         }
         log.commit(self.fetched.committed);
     }
@@ -260,9 +263,9 @@ impl CatchUp {
             {
                 let committed = entries.last().map_or(Slot(0), |it| it.point.slot);
                 let durable = Point { slot: committed.next(), ..Point::default() };
-                let (lag_bytes, covered_bytes, next_starts) = Default::default();
+                let (lag_bytes, covered_bytes, next_starts, pledges) = Default::default();
                 let log_range =
-                    LogRange { entries, committed, durable, lag_bytes, covered_bytes, next_starts };
+                    LogRange { entries, committed, durable, lag_bytes, covered_bytes, next_starts, pledges };
                 self.handle_log_range(cx, log, source, log_range, (at, is_stale))
             }
             _ if is_stale => Ok(()),
@@ -283,11 +286,11 @@ impl CatchUp {
         cx: &mut Context,
         log: &ShardLog,
         source: ReplicaId,
-        LogRange { entries, committed, durable, lag_bytes, covered_bytes, .. }: LogRange,
+        LogRange { entries, committed, durable, lag_bytes, covered_bytes, pledges, .. }: LogRange,
         (arrived, is_stale): (Moment, bool),
     ) -> Result<(), CatchUpFailure> {
         let mut fetched =
-            Fetched { entries: entries.into(), committed, source_durable: durable.slot, lag_bytes };
+            Fetched { entries: entries.into(), pledges, committed, source_durable: durable.slot, lag_bytes };
         if is_stale {
             fetched.keep_committed(log.end());
         }

@@ -393,6 +393,7 @@ fn empty_range(
         lag_bytes: log.file.bytes_after(position),
         covered_bytes,
         next_starts: ends.take(cx.config.tuning.copy_streams.into()).collect(),
+        pledges: log.file.pledges_after(Slot(0)).collect(),
     }
 }
 

@@ -17,6 +17,11 @@ pub enum Message<'a> {
     /// From a replica to the other replicas: it has applied the log up to this slot, with these further
     /// [digests of results](types::Decided). It is written as the `ResultsDigest` of slot 0, which releases up to 0.3 pass over.
     Decided(Slot, &'a [u8]),
+    /// From a member to the replicas: its [pledges](crate::Pledges) up to the first slot are on its disk, and it has waived the
+    /// entries up to the second. Since version 17.
+    Pledged(Slot, Slot),
+    /// From a replica to the others, as an epoch begins: the pledges in its log. Since version 17.
+    Pledges(&'a [u8]),
     /// From the first replica to the other members, ahead of its commands in the slot: the digests that the entry records. Since version 16.
     Record(Slot, &'a [u8]),
     /// From a member to the others, ahead of its commands in the slot: what the clocks say. Since version 17.
@@ -41,6 +46,8 @@ const TOP_SENDERS: u8 = 7;
 const SPLITS: u8 = 8;
 const RECORD: u8 = 9;
 const CLOCKS: u8 = 10;
+const PLEDGED: u8 = 11;
+const PLEDGES: u8 = 12;
 const HEADER_BYTES: usize = 13;
 
 impl<'a> Message<'a> {
@@ -58,6 +65,8 @@ impl<'a> Message<'a> {
             Self::Durable(point) => send(DURABLE, point.slot.0, &[&point.digest.0.to_le_bytes()]),
             Self::ResultsDigest(slot, digest) => send(RESULTS_DIGEST, slot.0, &[&digest.0.to_le_bytes()]),
             Self::Decided(slot, digests) => send(RESULTS_DIGEST, 0, &[&slot.0.to_le_bytes(), digests]),
+            Self::Pledged(slot, waived) => send(PLEDGED, slot.0, &[&waived.0.to_le_bytes()]),
+            Self::Pledges(digests) => send(PLEDGES, 0, &[digests]),
             Self::Record(slot, digests) => send(RECORD, slot.0, &[digests]),
             Self::Clocks(slot, clocks) => send(CLOCKS, slot.0, &[&clocks.to_bytes()]),
             Self::TopSenders(senders) => send(TOP_SENDERS, 0, &[&senders.encode()]),
@@ -83,6 +92,8 @@ impl<'a> Message<'a> {
         let message = match tag {
             COMMANDS => Self::Commands(Slot(number), body),
             DURABLE => Self::Durable(Point { slot: Slot(number), digest: Digest(fields.u64()?) }),
+            PLEDGED => Self::Pledged(Slot(number), Slot(fields.u64()?)),
+            PLEDGES => Self::Pledges(body),
             RECORD => Self::Record(Slot(number), body),
             CLOCKS => Self::Clocks(Slot(number), Clocks::decode(&mut fields)?),
             RESULTS_DIGEST if number == 0 => Self::Decided(Slot(fields.u64()?), fields.rest()),

@@ -1,12 +1,13 @@
-//! Rule 4: two entries, two replicas and a witness, where any ledger may decide any entry either way, each time that it applies it.
+//! Rule 4: two replicas and a witness, where any ledger may decide any entry either way, each time that it applies it.
 //!
-//! What is matched, recorded and checked is decided by the shipped [`Agreement`]. The other models show that members have one
-//! log, and that a cut keeps what is committed, so here the log is one list. Whenever an epoch ends, either replica may restart.
+//! What is matched, recorded, pledged and answered is decided by the shipped [`Agreement`] and [`Pledges`]. The other models show
+//! that members have one log, and that a cut keeps what is committed, so here the log is one list, of which each disk has a
+//! beginning. Whoever is no member may fetch at any time. Whenever an epoch ends, every node restarts, which tears the batch
+//! that it has not synced, and one disk may be destroyed. A node that runs on is no different from one that syncs, and replays alike.
 
-use std::collections::VecDeque;
 use std::fmt;
 
-use protocol::Agreement;
+use protocol::{Agreement, Finding, Pledges};
 use stateright::{Model, Property};
 use types::{
     ClusterId, Configuration, Decided, Digest, Ended, Epoch, HashKey, Incarnation, Point, ReplicaId,
@@ -15,82 +16,112 @@ use types::{
 
 const ONE_RESULT: &str = "no two results of one entry ever leave";
 const SOUND_GOES_ON: &str = "the log records only what every member replica has decided";
+const NO_FALSE_STOP: &str = "no replica stops unless some entry was decided in two ways";
 
-const COMMANDS: usize = 2;
-/// The replicas that an epoch may have, and whether it has a witness.
-const LINEUPS: [([bool; 2], bool); 4] =
-    [([true, true], false), ([true, false], true), ([false, true], true), ([true, true], true)];
+const NODES: usize = 3;
+const WITNESS: usize = 2;
+/// The members that an epoch may have.
+const LINEUPS: [[bool; NODES]; 4] =
+    [[true, true, false], [true, false, true], [false, true, true], [true, true, true]];
+
+/// A way to break the rule, which the search must find.
+#[derive(Clone, Copy, Debug, PartialEq)]
+#[cfg_attr(not(test), expect(dead_code, reason = "only tests break the rule"))]
+enum Mutant {
+    AnswerOnMatch,
+    TellBeforeSync,
+    FetchWithoutPledges,
+    FetchWithoutWaiver,
+    CutNeedsNoRecord,
+    ReplayIgnoresPledges,
+    TrimKeepsPledges,
+}
 
 #[derive(Clone, Copy, Debug)]
 pub struct Results {
+    commands: usize,
     epochs: u8,
-    /// Whether a result waits for its record, as Rule 4 demands, and not only for its match.
-    awaits_records: bool,
+    mutant: Option<Mutant>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
-struct Replica {
+enum Word {
+    Decided(Slot, Vec<Decided>),
+    Pledged(Slot, Slot),
+    Pledges(Vec<Decided>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    /// How many entries its disk has. A member has the others in memory.
+    durable: usize,
+    pledges: Vec<Decided>,
+    /// How many of those its disk has.
+    synced_pledges: usize,
     /// Its results, for each entry that it has applied, committed or not.
     applied: Vec<Option<Digest>>,
-    /// Only while it is a member that has seen no disagreement.
-    agreement: Option<Agreement>,
-    /// What the other has told it.
-    inbox: VecDeque<(Slot, Vec<Decided>)>,
+    /// Only while it is a member that has neither stopped nor seen a disagreement.
+    open: Option<(Agreement, Pledges)>,
+    /// What each other member has told it.
+    inboxes: [Vec<Word>; NODES],
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct State {
     /// From slot 1 on. Each entry has commands, or else this record.
     log: Vec<Option<Vec<Decided>>>,
     committed: usize,
     epoch: u8,
-    members: [bool; 2],
-    replicas: [Replica; 2],
+    members: [bool; NODES],
+    nodes: [Node; NODES],
+    /// Every result that any ledger has come to, for the entries of the log.
+    decided: Vec<Decided>,
     left: Vec<Decided>,
     has_recorded_alone: bool,
+    has_stopped_in_vain: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Step {
     Append,
-    Commit,
+    Sync(usize),
     Apply(usize, u64),
-    Hear(usize),
+    Hear {
+        node: usize,
+        from: usize,
+    },
     Record(usize),
-    /// The cut, the lineup, and who has restarted.
-    Begin(usize, usize, [bool; 2]),
-}
-
-impl Results {
-    pub const SUITE: [Self; 1] = [Self { epochs: 2, awaits_records: true }];
-
-    fn begin(&self, state: &mut State, cut: usize, lineup: usize, restarted: [bool; 2]) {
-        let (members, has_witness) = LINEUPS[lineup];
-        let ids = (0..2).filter(|&it| members[it]).map(id).chain(has_witness.then(|| id(2).as_witness()));
-        let configuration = Configuration {
-            members: ids.map(|it| (it, Incarnation(1))).collect(),
-            ended: vec![Ended {
-                epoch: Epoch(0),
-                cut: Point { slot: Slot(cut as u64), ..Point::default() },
-                loss: None,
-            }],
-            ..Configuration::genesis(ClusterId(1), ShardId(0), Settings::default(), HashKey::NONE)
-        };
-        state.log.truncate(cut);
-        (state.committed, state.epoch, state.members) = (cut, state.epoch + 1, members);
-        for (it, replica) in state.replicas.iter_mut().enumerate() {
-            replica.applied.truncate(if restarted[it] { 0 } else { cut });
-            replica.agreement = members[it].then(|| Agreement::new(&configuration, id(it)));
-            replica.inbox.clear();
-        }
-    }
+    Fetch {
+        node: usize,
+        from: usize,
+    },
+    /// The log of `giver` supplies the cut, and what the new members lack.
+    Begin {
+        lineup: usize,
+        giver: usize,
+        destroyed: Option<usize>,
+    },
 }
 
 fn id(index: usize) -> ReplicaId {
-    ReplicaId(index as u8)
+    if index == WITNESS { ReplicaId(index as u8).as_witness() } else { ReplicaId(index as u8) }
 }
 
-impl Replica {
+fn slot(entries: usize) -> Slot {
+    Slot(entries as u64)
+}
+
+fn insert(set: &mut Vec<Decided>, more: impl IntoIterator<Item = Decided>) {
+    set.extend(more);
+    set.sort_by_key(|it| (it.slot, it.digest));
+    set.dedup();
+}
+
+fn has_two_results(set: &[Decided]) -> bool {
+    set.windows(2).any(|it| it[0].slot == it[1].slot)
+}
+
+impl Node {
     fn decided(&self) -> impl Iterator<Item = Decided> {
         (1..).zip(&self.applied).filter_map(|(slot, it)| Some(Decided { slot: Slot(slot), digest: (*it)? }))
     }
@@ -99,36 +130,187 @@ impl Replica {
         self.decided().any(|own| own.slot == theirs.slot && own != *theirs)
     }
 
-    fn hear(&mut self, from: usize, slot: Slot, digests: Vec<Decided>) {
-        self.agreement.take_if(|it| it.hear(id(from), slot, digests).is_err());
+    fn last_of(pledges: &[Decided]) -> Slot {
+        pledges.last().map_or(Slot(0), |it| it.slot)
+    }
+
+    fn pledge(&mut self, pledges: impl IntoIterator<Item = Decided>) {
+        let last = Self::last_of(&self.pledges);
+        self.pledges.extend(pledges.into_iter().filter(|it| it.slot > last));
+    }
+
+    /// One batch, with all that it has.
+    fn sync(&mut self, entries: usize) {
+        (self.durable, self.synced_pledges) = (entries, self.pledges.len());
+    }
+
+    fn hear(&mut self, from: usize, word: Word) {
+        let Some((agreement, pledges)) = &mut self.open else { return };
+        match word {
+            Word::Decided(slot, digests) => {
+                if agreement.hear(id(from), slot, digests).is_err() {
+                    self.open = None;
+                }
+            }
+            Word::Pledged(slot, waived) => _ = pledges.hear(id(from), slot, waived),
+            Word::Pledges(shown) => pledges.see(id(from), shown),
+        }
     }
 }
 
 impl State {
-    /// `Node::check_results`. Whatever is checked leaves at once.
-    fn check(&mut self, me: usize, awaits_records: bool) -> Option<()> {
-        let replica = &mut self.replicas[me];
-        let (applied, settled) = (replica.applied.len(), replica.applied.len().min(self.committed));
-        let records = || self.log[..settled].iter().flatten().flatten();
-        if records().any(|it| replica.differs_from(it)) {
-            replica.agreement = None;
+    fn records(&self, entries: usize) -> impl Iterator<Item = &Decided> {
+        self.log[..entries].iter().flatten().flatten()
+    }
+
+    fn last_recorded(&self, entries: usize) -> Slot {
+        self.records(entries).map(|it| it.slot).max().unwrap_or_default()
+    }
+
+    fn tell(&mut self, from: usize, word: &Word) {
+        let is_heard = |to| to != from && (to != WITNESS || matches!(word, Word::Decided(..)));
+        for (_, node) in
+            self.nodes.iter_mut().enumerate().filter(|(to, it)| is_heard(*to) && it.open.is_some())
+        {
+            node.inboxes[from].push(word.clone());
         }
-        let recorded = records().map(|it| it.slot).max().unwrap_or_default();
-        let known = replica.agreement.as_ref()?.applied_by(id(me)).unwrap_or_default();
-        let awaited = replica.decided().find(|it| it.slot > recorded).filter(|_| awaits_records);
-        if applied as u64 > known.0 {
-            let news: Vec<_> = replica.decided().filter(|it| it.slot > known.max(recorded)).collect();
-            replica.hear(me, Slot(applied as u64), news.clone());
-            if self.members[1 - me] {
-                self.replicas[1 - me].inbox.push_back((Slot(applied as u64), news));
+    }
+
+    fn stop(&mut self, me: usize) {
+        self.nodes[me].open = None;
+        self.has_stopped_in_vain |= !has_two_results(&self.decided);
+    }
+}
+
+impl Results {
+    pub const SUITE: [Self; 2] =
+        [Self { commands: 2, epochs: 2, mutant: None }, Self { commands: 1, epochs: 3, mutant: None }];
+
+    fn is(&self, mutant: Mutant) -> bool {
+        self.mutant == Some(mutant)
+    }
+
+    /// `Source::handle_call`, and `CatchUp::append_fetched` up to its sync. The source has forgotten what is recorded.
+    fn fetch(&self, state: &mut State, node: usize, from: usize) {
+        let after = slot(state.nodes[node].durable).max(state.last_recorded(state.committed));
+        let source = &mut state.nodes[from];
+        let (end, last_pledge) = (source.durable, Node::last_of(&source.pledges));
+        if let Some((_, pledges)) = source.open.as_mut().filter(|_| slot(end) > last_pledge)
+            && !self.is(Mutant::FetchWithoutWaiver)
+        {
+            pledges.waive(slot(end));
+        }
+        let mut pledges = source.pledges.clone();
+        pledges.retain(|it| after < it.slot && it.slot <= slot(end) && !self.is(Mutant::FetchWithoutPledges));
+        state.nodes[node].pledge(pledges);
+        state.nodes[node].sync(end);
+    }
+
+    fn end_epoch(state: &mut State, destroyed: Option<usize>) {
+        for node in &mut state.nodes {
+            node.pledges.truncate(node.synced_pledges);
+            (node.open, node.inboxes, node.applied) = Default::default();
+        }
+        destroyed.into_iter().for_each(|it| state.nodes[it] = Node::default());
+    }
+
+    fn begin_epoch(&self, state: &mut State, members: [bool; NODES], giver: usize) {
+        let cut = state.nodes[giver].durable;
+        for node in &mut state.nodes {
+            node.pledges.retain(|it| it.slot <= slot(cut) || self.is(Mutant::TrimKeepsPledges));
+            node.sync(node.durable.min(cut));
+        }
+        (0..NODES).filter(|&it| members[it] && it != giver).for_each(|it| self.fetch(state, it, giver));
+        state.log.truncate(cut);
+        state.decided.retain(|it| it.slot <= slot(cut));
+        (state.committed, state.epoch, state.members) = (cut, state.epoch + 1, members);
+        let configuration = Configuration {
+            members: (0..NODES).filter(|&it| members[it]).map(|it| (id(it), Incarnation(1))).collect(),
+            ended: vec![Ended {
+                epoch: Epoch(0),
+                cut: Point { slot: slot(cut), ..Point::default() },
+                loss: None,
+            }],
+            ..Configuration::genesis(ClusterId(1), ShardId(0), Settings::default(), HashKey::NONE)
+        };
+        for (it, node) in state.nodes.iter_mut().enumerate().filter(|(it, _)| members[*it]) {
+            node.open = Some((Agreement::new(&configuration, id(it)), Pledges::new(&configuration, id(it))));
+        }
+        for it in (0..WITNESS).filter(|&it| members[it]) {
+            state.tell(it, &Word::Pledges(state.nodes[it].pledges.clone()));
+        }
+    }
+
+    /// `OpenEpoch::confirm_pledges`.
+    fn confirm(&self, state: &mut State, me: usize) -> Option<()> {
+        let node = &mut state.nodes[me];
+        let (agreement, pledges) = node.open.as_mut()?;
+        let cut = pledges.made_after()?;
+        if me == WITNESS {
+            let matched: Vec<_> = agreement.take_matched(Slot::NEVER).filter(|it| it.slot > cut).collect();
+            node.pledge(matched);
+        }
+        let told = if self.is(Mutant::TellBeforeSync) { node.pledges.len() } else { node.synced_pledges };
+        let (through, pledges) = (Node::last_of(&node.pledges[..told]), &mut node.open.as_mut()?.1);
+        let waived = pledges.waived();
+        if pledges.hear(id(me), through, waived) {
+            state.tell(me, &Word::Pledged(through, waived));
+        }
+        Some(())
+    }
+
+    /// `Node::check_results`. Returns how far the ledger has settled the log, and how far that has its records.
+    fn check(&self, state: &mut State, me: usize) -> Option<(Slot, Slot)> {
+        let node = &state.nodes[me];
+        let (agreement, pledges) = node.open.as_ref()?;
+        let (applied, settled) = (slot(node.applied.len()), node.applied.len().min(state.committed));
+        let (last_recorded, told) =
+            (state.last_recorded(settled), agreement.applied_by(id(me)).unwrap_or_default());
+        let untold: Vec<_> = node.decided().filter(|it| it.slot > told.max(last_recorded)).collect();
+        let mut own = node.pledges.clone();
+        own.retain(|it| it.slot > last_recorded && !self.is(Mutant::ReplayIgnoresPledges));
+        let finding = pledges.judge(untold.iter().copied(), &own, slot(settled));
+        if matches!(finding, Finding::Differs(_)) || state.records(settled).any(|it| node.differs_from(it)) {
+            state.stop(me);
+            return None;
+        }
+        let awaited = node.decided().find(|it| it.slot > last_recorded);
+        let recorded = awaited.map_or(Slot::NEVER, |it| Slot(it.slot.0 - 1)).min(slot(settled));
+        let made_after = pledges.made_after().unwrap_or(Slot::NEVER);
+        if finding == Finding::Sound && applied > told {
+            state.nodes[me].pledge(untold.iter().copied().filter(|it| it.slot > made_after));
+            let word = Word::Decided(applied, untold);
+            state.tell(me, &word);
+            state.nodes[me].hear(me, word);
+        }
+        Some((slot(settled), recorded))
+    }
+
+    /// Whatever may leave does so at once.
+    fn answer(&self, state: &mut State, me: usize, (settled, recorded): (Slot, Slot)) -> Option<()> {
+        let node = &state.nodes[me];
+        let (agreement, pledges) = node.open.as_ref()?;
+        let pledged = match self.mutant {
+            Some(Mutant::AnswerOnMatch) => Slot::NEVER,
+            Some(Mutant::CutNeedsNoRecord) if pledges.waived() == pledges.cut() => {
+                pledges.answerable(Slot::NEVER)
             }
-        }
-        let (replica, settled) = (&self.replicas[me], Slot(settled as u64));
-        let checked =
-            replica.agreement.as_ref()?.checked(awaited.map_or(settled, |it| Slot(it.slot.0 - 1)), settled);
-        self.left.extend(replica.decided().filter(|it| it.slot <= checked.min(settled)));
-        self.left.sort_by_key(|it| (it.slot, it.digest));
-        self.left.dedup();
+            _ => pledges.answerable(recorded),
+        };
+        let through = agreement.checked(recorded, settled).max(agreement.matched().min(pledged));
+        insert(&mut state.left, node.decided().filter(|it| it.slot <= through.min(settled)));
+        Some(())
+    }
+
+    fn record(state: &mut State, me: usize) -> Option<()> {
+        let record: Vec<_> = Decided::decode(&state.nodes[me].open.as_mut()?.0.take_record()?).collect();
+        let is_first = |it: &&Decided| it.slot > state.last_recorded(state.log.len());
+        let replicas = || (0..WITNESS).filter(|&it| state.members[it]).map(|it| &state.nodes[it]);
+        state.has_recorded_alone |= !record
+            .iter()
+            .filter(is_first)
+            .all(|it| replicas().all(|node| node.decided().any(|own| own == *it)));
+        state.log.push(Some(record));
         Some(())
     }
 }
@@ -138,23 +320,36 @@ impl Model for Results {
     type Action = Step;
 
     fn init_states(&self) -> Vec<State> {
-        let replicas =
-            [(); 2].map(|()| Replica { applied: Vec::new(), agreement: None, inbox: VecDeque::new() });
-        let (log, left, members) = Default::default();
-        vec![State { log, committed: 0, epoch: 0, members, replicas, left, has_recorded_alone: false }]
+        let begin = |members| {
+            let mut state = State::default();
+            self.begin_epoch(&mut state, members, 0);
+            state
+        };
+        LINEUPS.into_iter().filter(|it| it[0]).map(begin).collect()
     }
 
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         let commands = state.log.iter().filter(|it| it.is_none()).count();
-        steps.extend((state.epoch > 0 && commands < COMMANDS).then_some(Step::Append));
-        steps.extend((state.committed < state.log.len()).then_some(Step::Commit));
-        for it in (0..2).filter(|&it| state.replicas[it].agreement.is_some()) {
-            steps.extend([Step::Apply(it, 0), Step::Apply(it, 1), Step::Hear(it), Step::Record(it)]);
-        }
-        for cut in (state.committed..=state.log.len()).filter(|_| state.epoch < self.epochs) {
-            for restarted in [[false, false], [false, true], [true, false], [true, true]] {
-                steps.extend((0..LINEUPS.len()).map(|lineup| Step::Begin(cut, lineup, restarted)));
+        steps.extend((commands < self.commands).then_some(Step::Append));
+        for node in (0..NODES).filter(|&it| state.nodes[it].open.is_some()) {
+            steps.push(Step::Sync(node));
+            let senders = (0..NODES).filter(|&from| !state.nodes[node].inboxes[from].is_empty());
+            steps.extend(senders.map(|from| Step::Hear { node, from }));
+            if node != WITNESS {
+                steps.extend([Step::Apply(node, 0), Step::Apply(node, 1), Step::Record(node)]);
             }
+        }
+        if state.epoch == self.epochs {
+            return;
+        }
+        for node in (0..NODES).filter(|&it| !state.members[it]) {
+            let sources = (0..NODES).filter(|&from| state.nodes[from].durable > state.nodes[node].durable);
+            steps.extend(sources.map(|from| Step::Fetch { node, from }));
+        }
+        for (lineup, giver) in (0..LINEUPS.len()).flat_map(|it| (0..NODES).map(move |giver| (it, giver))) {
+            let others = (0..NODES).filter(|&it| it != giver && state.nodes[it].durable > 0).map(Some);
+            let losses = others.chain([None]).filter(|_| state.members[giver]);
+            steps.extend(losses.map(|destroyed| Step::Begin { lineup, giver, destroyed }));
         }
     }
 
@@ -162,47 +357,55 @@ impl Model for Results {
         let mut next = state.clone();
         match step {
             Step::Append => next.log.push(None),
-            Step::Commit => next.committed += 1,
+            Step::Sync(it) => {
+                next.nodes[it].sync(state.log.len());
+                let disks = (0..NODES).filter(|&it| state.members[it]).map(|it| next.nodes[it].durable);
+                next.committed = disks.min()?;
+            }
             Step::Apply(it, result) => {
-                let applied = &mut next.replicas[it].applied;
+                let applied = &mut next.nodes[it].applied;
                 applied.push(state.log.get(applied.len())?.is_none().then_some(Digest(result)));
+                insert(&mut next.decided, next.nodes[it].decided());
             }
-            Step::Hear(it) => {
-                let (slot, digests) = next.replicas[it].inbox.pop_front()?;
-                next.replicas[it].hear(1 - it, slot, digests);
+            Step::Hear { node, from } => {
+                let words = std::mem::take(&mut next.nodes[node].inboxes[from]);
+                words.into_iter().for_each(|word| next.nodes[node].hear(from, word));
             }
-            Step::Record(it) => {
-                let record: Vec<_> =
-                    Decided::decode(&next.replicas[it].agreement.as_mut()?.take_record()?).collect();
-                let has =
-                    |member: usize, it: &Decided| state.replicas[member].decided().any(|own| own == *it);
-                let is_first =
-                    |it: &&Decided| state.log.iter().flatten().flatten().all(|old| old.slot < it.slot);
-                let members = || (0..2).filter(|&it| state.members[it]);
-                next.has_recorded_alone |=
-                    !record.iter().filter(is_first).all(|it| members().all(|member| has(member, it)));
-                next.log.push(Some(record));
+            Step::Record(it) => Self::record(&mut next, it)?,
+            Step::Fetch { node, from } => self.fetch(&mut next, node, from),
+            Step::Begin { lineup, giver, destroyed } => {
+                Self::end_epoch(&mut next, destroyed);
+                self.begin_epoch(&mut next, LINEUPS[lineup], giver);
             }
-            Step::Begin(cut, lineup, restarted) => self.begin(&mut next, cut, lineup, restarted),
         }
-        (0..2).for_each(|it| _ = next.check(it, self.awaits_records));
+        for it in 0..NODES {
+            let progress = (it != WITNESS).then(|| self.check(&mut next, it)).flatten();
+            self.confirm(&mut next, it);
+            progress.and_then(|progress| self.answer(&mut next, it, progress));
+        }
         Some(next)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(ONE_RESULT, |_, state: &State| {
-                state.left.windows(2).all(|it| it[0].slot != it[1].slot || it[0] == it[1])
-            }),
+            Property::always(ONE_RESULT, |_, state: &State| !has_two_results(&state.left)),
             Property::always(SOUND_GOES_ON, |_, state: &State| !state.has_recorded_alone),
-            Property::sometimes("every result leaves", |_, state: &State| state.left.len() == COMMANDS),
+            Property::always(NO_FALSE_STOP, |_, state: &State| !state.has_stopped_in_vain),
+            Property::sometimes("every result leaves before any record", |model: &Self, state: &State| {
+                state.left.len() == model.commands && state.log.len() == model.commands
+            }),
+            Property::sometimes("a restart mends a wrong pledge", |_, state: &State| {
+                let is_mended =
+                    |node: &Node| node.open.is_some() && node.pledges.iter().any(|it| node.differs_from(it));
+                !state.left.is_empty() && state.nodes.iter().any(is_mended)
+            }),
         ]
     }
 }
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "Rule 4, epochs={}", self.epochs)
+        write!(f, "Rule 4, commands={}, epochs={}", self.commands, self.epochs)
     }
 }
 
@@ -211,15 +414,27 @@ mod tests {
     use super::*;
     use crate::search::search;
 
+    const SMALL: Results = Results { commands: 1, epochs: 2, mutant: None };
+
     #[test]
     fn no_replay_contradicts_a_result_that_has_left() {
-        let found = search(Results::SUITE[0], 2);
-        assert_eq!((found.broken, found.witnessed.len()), (None, 1));
+        let found = search(SMALL, 2);
+        assert_eq!((found.broken, found.witnessed.len()), (None, 2));
     }
 
     #[test]
-    fn without_records_a_replay_does() {
-        let found = search(Results { awaits_records: false, ..Results::SUITE[0] }, 2);
-        assert_eq!(found.broken.map(|it| it.0), Some(ONE_RESULT));
+    fn each_part_of_the_rule_is_needed() {
+        for (mutant, bounds, broken) in [
+            (Mutant::AnswerOnMatch, SMALL, ONE_RESULT),
+            (Mutant::TellBeforeSync, SMALL, ONE_RESULT),
+            (Mutant::FetchWithoutPledges, SMALL, ONE_RESULT),
+            (Mutant::FetchWithoutWaiver, SMALL, ONE_RESULT),
+            (Mutant::CutNeedsNoRecord, Results { commands: 2, epochs: 3, ..SMALL }, ONE_RESULT),
+            (Mutant::ReplayIgnoresPledges, SMALL, ONE_RESULT),
+            (Mutant::TrimKeepsPledges, SMALL, NO_FALSE_STOP),
+        ] {
+            let found = search(Results { mutant: Some(mutant), ..bounds }, 2);
+            assert_eq!(found.broken.map(|it| it.0), Some(broken), "{mutant:?}");
+        }
     }
 }
