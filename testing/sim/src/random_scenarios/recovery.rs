@@ -79,7 +79,9 @@ fn demand_every_sequencer_decides(world: &mut World) -> Step {
 fn agree<T: PartialEq>(world: &World, show: impl Fn(&ledger::Ledger) -> T) -> bool {
     world.shards().iter().all(|shard| {
         let replicas = world.roles(shard).holders.iter();
-        let shown: Vec<_> = replicas.map(|replica| world.node(replica)?.ledger().map(&show)).collect();
+        // The last answers leave before their record, which a ledger may be in the middle of.
+        let ledger_of = |replica| world.node(replica)?.ledger().filter(|it| !it.is_within_entry());
+        let shown: Vec<_> = replicas.map(|replica| ledger_of(replica).map(&show)).collect();
         shown.iter().all(|replica| replica.is_some() && *replica == shown[0])
     })
 }
