@@ -16,11 +16,6 @@ use std::collections::BTreeMap;
 
 use types::{Configuration, Decided, ReplicaId, Slot, Version};
 
-/// For a trial: when a pledge is written. 0 is never, 1 with its entry, 2 in a second write, 3 with the next entry, and 4 with its entry
-/// even if that must wait for four slots.
-pub static TRIAL: std::sync::LazyLock<u8> =
-    std::sync::LazyLock::new(|| std::env::var("CLOCKWORK_PLEDGE").map_or(1, |it| it.parse().unwrap()));
-
 /// One member's view of the pledges, for one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Pledges {
@@ -50,7 +45,7 @@ impl Pledges {
         let (members, cut) = (configuration.member_set(), configuration.last_cut().slot);
         let members = members.filter(|_| configuration.version >= Version::RELEASE_0_5);
         // A sole member answers first.
-        let pledging = members.filter(|_| members.len() > 1 && *TRIAL != 0);
+        let pledging = members.filter(|_| members.len() > 1);
         Self {
             synced: pledging.iter().map(|it| (it, cut)).collect(),
             waived: cut,

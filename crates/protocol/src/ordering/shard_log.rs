@@ -44,7 +44,6 @@ pub struct ShardLog {
     synced_at: Moment,
     /// Until when the next batch waits for a pledge to go with it.
     held_until: Option<Moment>,
-    appended_at: Moment,
     /// Whether an entry is waiting for space.
     is_blocked: bool,
     /// Whether the last attempt to write left something behind. What has been appended since has yet to be tried.
@@ -67,7 +66,6 @@ impl ShardLog {
             begun_at: VecDeque::new(),
             synced_at: cx.awake,
             held_until: None,
-            appended_at: cx.awake,
             is_blocked: false,
             is_write_refused: false,
         }
@@ -135,12 +133,7 @@ impl ShardLog {
 
     /// Has the next batch wait a moment for a pledge, which would otherwise take a sync of its own. No promise rests on that.
     pub fn await_pledge(&mut self, cx: &Context) {
-        self.appended_at = cx.awake;
-        match *super::pledges::TRIAL {
-            1 => _ = self.held_until.get_or_insert(cx.awake + cx.timing.pledge),
-            4 => _ = self.held_until.get_or_insert(cx.awake + cx.timing.slot * 4),
-            _ => {}
-        }
+        self.held_until.get_or_insert(cx.awake + cx.timing.pledge);
     }
 
     /// Ends that wait.
@@ -221,11 +214,7 @@ impl ShardLog {
         }
         self.held_until.take_if(|until| *until <= cx.awake || self.file.has_pending_pledges());
         let is_held = self.held_until.is_some();
-        let is_due = *super::pledges::TRIAL != 3 || cx.since(self.appended_at) > cx.timing.slot * 2;
-        if !is_held
-            && let Some(batch) =
-                self.file.poll_batch().or_else(|| is_due.then(|| self.file.poll_pledges()).flatten())
-        {
+        if !is_held && let Some(batch) = self.file.poll_batch().or_else(|| self.file.poll_pledges()) {
             self.begin(cx, batch);
         }
         if let Some(end) = self.file.poll_stamp() {
