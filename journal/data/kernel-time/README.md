@@ -2,8 +2,8 @@
 
 ## First series
 
-32 virtual AMD EPYC cores that ran nothing else, on a noisy host, with two shards. The build is `e3d5679e` with the changes to asking and to the crew,
-and [switches.patch](switches.patch). [first.sh](first.sh) ran three times, and the first two were cut off before the probe. `client` adds the client's three changes, and took turns with it.
+32 virtual AMD EPYC cores that ran nothing else, on a noisy host, with two shards. The build is `e3d5679e` with `4ced696a`, `eeef36dc`
+and [switches.patch](switches.patch). [first.sh](first.sh) ran three times, and the first two were cut off before the probe. `client` adds `7b18683f`, `6c3b63da` and `352dad99`, and took turns with it.
 
 Columns: p50/p99/longest in ms, the servers' cores, the I/O threads' (user+system), the load tool's (all/user), messages in/replies out in a second,
 mean/p99 of the stage `reply` and of the time inside, and seconds stolen in the run's 4 or 6. Every check whose verdict was printed was clean.

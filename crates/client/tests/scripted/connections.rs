@@ -55,6 +55,38 @@ fn a_silent_node_loses_its_requests_to_the_standby_after_twelve_milliseconds() {
 }
 
 #[test]
+fn with_send_windows_a_silent_node_is_pinged_later_but_has_no_more_time_in_all() {
+    for (has_standby, left_after) in [(true, 17), (false, 60)] {
+        let mut world = World::new(2, 1);
+        if !has_standby {
+            world.crash(1);
+        }
+        world.say(0, &ToGateway::SendWindow { period: millis(4), first_in: millis(0) });
+        world.nodes[0].is_frozen = true;
+        world.submit(1, millis(1_000));
+        world.run(millis(left_after - 1));
+        assert_eq!(world.route()[0], Some(0));
+        world.run(millis(1));
+        assert_eq!(world.route()[0], has_standby.then_some(1));
+    }
+}
+
+#[test]
+fn a_busy_gateway_keeps_one_send_window_for_requests_that_have_yet_to_come() {
+    let mut world = World::new(2, 1);
+    world.say(0, &ToGateway::SendWindow { period: millis(4), first_in: millis(3) });
+    (1..=2).for_each(|id| world.submit(id, millis(100)));
+    world.run(millis(6));
+    assert!(world.gateway.awaits_send_window());
+    world.run(millis(2));
+    assert!(!world.gateway.awaits_send_window());
+    world.submit(3, millis(100));
+    world.run(millis(4));
+    let arrivals: Vec<_> = world.nodes[0].attempts.iter().map(|attempt| attempt.at - Moment(0)).collect();
+    assert_eq!(arrivals, [3, 3, 11].map(millis));
+}
+
+#[test]
 fn the_pong_to_a_ping_from_before_a_request_does_not_put_that_off() {
     let mut world = World::new(2, 1);
     world.nodes[0].is_frozen = true;
