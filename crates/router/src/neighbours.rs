@@ -102,6 +102,10 @@ impl Neighbours {
         self.takers.clone()
     }
 
+    pub(crate) fn count(&self) -> usize {
+        self.notices.len() - 1
+    }
+
     pub(crate) fn taken_shards(&self) -> usize {
         self.taken_shards
     }

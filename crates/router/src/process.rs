@@ -341,6 +341,11 @@ impl Process {
         self.draining_since.is_some() && self.members.is_none()
     }
 
+    /// Whether it shares a process that has been asked to leave.
+    pub fn leaves_with_neighbours(&self) -> bool {
+        self.neighbours.count() > 0 && self.neighbours.departure.is_asked()
+    }
+
     /// Whether a router's gateways have had time to hear that it leaves, and have their answers or have waited enough.
     fn has_handed_over(&self, now: Now, since: Moment) -> bool {
         let timing = self.timing();

@@ -423,6 +423,7 @@ impl Driver {
             faults: self.faults.clone(),
             lacks_revocation_list: false,
             neighbours: NodeSet::EMPTY,
+            leaves_with_neighbours: self.process.leaves_with_neighbours(),
             earlier_corruption: self.process.earlier_corruption(),
             backup: crate::backups::latest(),
         }

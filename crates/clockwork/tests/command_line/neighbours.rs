@@ -4,6 +4,7 @@ use std::env;
 
 use harness::Layout;
 use harness::rig::Harness;
+use rustix::process::Signal;
 use serde_json::Value;
 use types::Grid;
 
@@ -65,13 +66,23 @@ fn a_node_that_is_drained_alone_stays_away_and_its_neighbour_comes_back() {
 #[test]
 fn no_node_drains_while_its_neighbour_is_needed() {
     let harness = Harness::laid_out(&patient(Grid::new(2, 2)));
-    let _processes = start(&harness, &["r0", "r1s0", "r1s1"]);
+    let mut processes = start(&harness, &["r0", "r1s0", "r1s1"]);
     harness.run("wait --seconds 90").exits(0);
     harness.run("drain r1s1").exits(0);
     harness.run("drain r0s0").fails_with("shard 1 would have 0 replicas");
     let refusal = server::admin::drain(harness.cluster(), types::NodeId(0), server::admin::AfterDrain::Exit);
     assert!(refusal.unwrap_err().to_string().contains("r0s1 shares its process"));
     await_states(&harness, &["serving", "serving", "serving", "down"]);
+
+    // A signal cannot be refused. The node that could go comes back, and nobody may take it for drained.
+    processes[0].signal(Signal::TERM);
+    let report = || server::admin::process_status(harness.cluster(), types::NodeId(0)).ok();
+    eventually("the drain to be put off", || {
+        report().filter(|it| it.is_draining() && it.is_serving && it.statuses().all(|it| it.drain.is_none()))
+    });
+    processes.push(Background::start(harness.path(), "node --name r1s1"));
+    assert!(processes[0].wait_for_end().success());
+    await_states(&harness, &["down", "down", "serving", "serving"]);
 }
 
 #[test]

@@ -53,6 +53,9 @@ pub struct Report<S> {
     /// The other nodes in that process.
     #[serde(default, with = "types::node_list")]
     pub neighbours: NodeSet,
+    /// Whether it has such, and the process has been asked to leave. The drain may have been put off, or be over for this node.
+    #[serde(default)]
+    pub leaves_with_neighbours: bool,
     /// How long that has run.
     pub uptime: Duration,
     /// Whether gateways should use it.
@@ -142,7 +145,9 @@ impl ProcessReport {
 
     /// Whether it has been asked to leave.
     pub fn is_draining(&self) -> bool {
-        self.is_draining_router || self.statuses().any(|status| status.drain.is_some())
+        self.is_draining_router
+            || self.leaves_with_neighbours
+            || self.statuses().any(|status| status.drain.is_some())
     }
 
     /// The report of a node, if that is what this is.
@@ -151,6 +156,7 @@ impl ProcessReport {
             version,
             pid,
             neighbours,
+            leaves_with_neighbours,
             uptime,
             is_serving,
             is_draining_router,
@@ -173,6 +179,7 @@ impl ProcessReport {
             version,
             pid,
             neighbours,
+            leaves_with_neighbours,
             uptime,
             is_serving,
             is_draining_router,

@@ -9,7 +9,7 @@ use config::Cluster;
 use protocol::State;
 use protocol::change::Change;
 use serde_json::json;
-use server::admin::{self, AdminError, AfterDrain};
+use server::admin::{self, AdminError, AfterDrain, ProcessReport};
 use tls::Role;
 use types::{Configuration, Incarnation, NodeId, NodeSet, ShardId};
 
@@ -160,15 +160,27 @@ pub fn wait_until_drained(
 ) -> anyhow::Result<()> {
     timeout.until(|| {
         for (node, report) in survey(nodes, |node| admin::process_status(cluster, node)) {
-            let Some(report) = report.ok().filter(|report| report.is_draining()) else { continue };
-            let stage = report.statuses().find_map(|status| status.drain).map(|stage| format!(": {stage}"));
-            anyhow::bail!("{} is still draining{}", cluster.grid.name(node), stage.unwrap_or_default());
+            report.iter().try_for_each(|report| expect_not_draining(cluster, node, report))?;
         }
         let left = read_members(cluster, nodes)?.into_iter().map(|(node, _)| node).collect::<NodeSet>();
         ensure!(left.is_empty(), "the configuration still names {}", names(cluster, left));
         Ok(())
     })?;
     output_mode.say(format!("Drained {}.", names(cluster, nodes)));
+    Ok(())
+}
+
+/// Fails with the stage of its drain, if the `report` of `node` shows one.
+pub fn expect_not_draining(cluster: &Cluster, node: NodeId, report: &ProcessReport) -> anyhow::Result<()> {
+    let stage = report.statuses().find_map(|status| status.drain).map(|stage| format!(": {stage}"));
+    let stage = stage
+        .or(report.leaves_with_neighbours.then(|| ": it waits for the other nodes of its process".into()));
+    ensure!(
+        !report.is_draining(),
+        "{} is still draining{}",
+        cluster.grid.name(node),
+        stage.unwrap_or_default()
+    );
     Ok(())
 }
 

@@ -9,7 +9,7 @@ use serde_json::json;
 use server::admin::{self, AfterDrain};
 use types::{NodeId, NodeSet};
 
-use super::drain::{expect_dispensable, read_members, with_neighbours};
+use super::drain::{expect_dispensable, expect_not_draining, read_members, with_neighbours};
 use super::feed::OlderFeed;
 use super::last_router::wait_for_another_router;
 use super::output_mode::OutputMode;
@@ -110,11 +110,9 @@ fn restart(
     let before = read_members(cluster, nodes)?;
     admin::drain(cluster, node, AfterDrain::Restart)?;
     timeout.until(|| {
-        for node in nodes.iter() {
-            if let Some(stage) = admin::process_status(cluster, node)?.statuses().find_map(|it| it.drain) {
-                anyhow::bail!("{} is still draining: {stage}", cluster.grid.name(node));
-            }
-        }
+        nodes.iter().try_for_each(|node| {
+            expect_not_draining(cluster, node, &admin::process_status(cluster, node)?)
+        })?;
         ensure!(
             !read_members(cluster, nodes)?.iter().any(|member| before.contains(member)),
             "it has yet to leave"
