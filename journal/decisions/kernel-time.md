@@ -1,6 +1,6 @@
 # Why does the kernel take 8.5 µs for a gateway's message, when a probe takes under 4?
 
-**Answer.** Mostly because the probe was too easy. On one host it takes 5.0 µs flat out, and 6.9 once it is paced and spread over threads as a router is. The product took 8.5 to 9.5 there, with up to a quarter more replies than messages.
+**Answer.** Mostly because the probe was too easy. On one host it takes 5.0 µs flat out, and 6.9 once it is paced and spread over threads as a router is. The product took 8.2 to 11 there, with up to a quarter more replies than messages.
 **So there were never two cores to be had from the system calls.** We removed the needless replies, calmed the crew, and made the client and the load tool cheaper. What remains falls only with fewer messages.
 **Date:** 2027-01-10. **Status:** stands. It replaces the crew's rule in [quick-crew.md](quick-crew.md).
 
@@ -27,7 +27,7 @@ At 3 million a second the I/O threads took 6.1 of the servers' 11 cores, and 4.1
 | On 8, with a second socket for sending | 7.2 | 5.7, 5.8 |
 | On 8, bound to any address, which saves a look-up | 6.7 | 5.4, 5.3 |
 | On 8, with gateways that sleep in their epoll set | 8.9 | 7.1, 6.7 |
-| The product, in the kernel | 8.5 to 9.5 | 5.8 |
+| The product, in the kernel | 8.2 to 11 | 5.8 |
 
 In a profile of the product on the busy machine, a reply took 3.7 µs and receiving 0.9. Delivery to the gateway was 45% of sending, and a quarter of that went to its epoll set. The route took 5%,
 freeing buffers that other cores had read 7%, and the first touch of a new buffer 8%. No function had over 8% of the kernel's time.
@@ -36,7 +36,7 @@ freeing buffers that other cores had read 7%, and the first touch of a new buffe
 
 **A healthy router is no longer asked.** A batch asked for a note if its predecessor had waited 3 ms, which is less than a send window. It now asks after 6 ms without any answer, and a ping waits for a period and 7 ms.
 Replies fell from 1.17–1.25 for each message to 1.07–1.12, and to 1.02–1.03 in quiet runs. The I/O threads took 5.5 to 6.2 cores against 6.1 to 6.7.
-The price is that a frozen router is suspected up to 6 ms later. That did not show: in the quiet runs with a frozen replica set, the slowest request took 41 and 55 ms, against 55 and 70.
+The price is that a frozen router is suspected up to 6 ms later. That did not show: in the two quieter runs of each with a frozen replica set, the slowest request took 41 and 55 ms, against 55 and 70.
 We first tried 7 ms. With windows of 6 ms, the gateway's own question then left just before the note came, and a test caught the extra packet.
 
 **The crew follows its steady work.** It doubled after 4 ms without rest, which any short pause brings about, and so moved the connections back and forth. It now doubles when a thread is 85% busy for 25 ms,
