@@ -73,3 +73,10 @@ The ledger was lent for 60 KiB of commands, and now is for 16. In trials on 0.4 
 - Reading the directory's signposts ahead gained nothing at 20 million accounts, and is gone.
 - We thought that a batch must search again once a table had gained a level. Taking that out failed no test, and rightly so, as a key in the older level is found too. It is gone.
 - The first short way for a retry returned the previous answer's payload. The comparison with the released rules caught it.
+
+## What is left
+
+- **No quiet machine has measured this yet,** and nothing has at the peak or with 80 million accounts. So the aim of 130 ns in a cluster is not shown, and `bench` keeps its two shards.
+  `journal/data/runs-of-authorizations/measure speed profile "--shards 1" "--shards 2"` is meant to settle that. If one shard wins, change `Layout::shards_for`. `init` sizes by packets and memory, and needs no change.
+- A tenth of reads, retries and reversals still costs 60% more, as each ends a run, and a reversal goes the general way.
+- A snapshot's steps still run on the core thread, and the ledger stands idle between two loans. Neither was changed or timed apart.
