@@ -97,6 +97,9 @@ def add_demands(record, demands):
                    "outage": [record.silences, record.outages], "everybody": []}
         for each in windows[noted["what"]]:
             each.append(window)
+        # An outage is demanded for only a part of its length, but the check takes that from the shard's silence.
+        if noted["what"] == "outage":
+            record.downtimes += [Downtime(shard, window.start, window.end) for shard in range(record.shards)]
         # The last of these is made once the recorders have ended, when the replicas must be alike.
         record.replicas = noted["replicas"]
         if noted["what"] == "everybody" and not is_everybody(record.replicas):

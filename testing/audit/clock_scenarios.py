@@ -1,9 +1,11 @@
-"""Scenarios in which one machine's own clocks go wrong. The feed shows each change's ledger time."""
+"""Scenarios in which machines' own clocks go wrong. The feed shows each change's ledger time."""
 
+import os
 from asyncio import sleep
+from pathlib import Path
 
 from cluster import Stuck
-from record import MOST_LEAD
+from record import MOST_LEAD, SECOND, Leap, now
 from scenarios import PATIENT, all_but, replica, scenario
 from upkeep_scenarios import UPKEEP
 
@@ -59,3 +61,40 @@ async def clocks_of_a_survivor_need_a_second(trial):
     trial.start("arbiter")
     await trial.expect_service()
     trial.start("r1s0")
+
+
+def faketime_library() -> str:
+    """The machine's own, or the one that `cargo xtask tools` has put on the path."""
+    for root in ["/", *os.get_exec_path()]:
+        for library in Path(root).glob("usr/lib/*/faketime/libfaketimeMT.so.1"):
+            return str(library)
+    raise Stuck("libfaketime is missing")
+
+
+@scenario("2x2", extras=UPKEEP, **PATIENT)
+async def clocks_leap_together(trial):
+    """Every server's wall clock is an hour ahead for a while. The probe's IDs of that hour may then be decided."""
+    cluster, everybody = trial.cluster, ["arbiter", *trial.cluster.nodes]
+    offset, usual = cluster.folder / "offset", cluster.environment
+
+    def set_clocks(seconds: int) -> None:
+        (draft := offset.with_suffix(".draft")).write_text(f"+{seconds}\n")
+        draft.replace(offset)
+
+    set_clocks(0)
+    await trial.kill(*everybody)
+    cluster.environment = usual | {"LD_PRELOAD": faketime_library(), "FAKETIME_TIMESTAMP_FILE": str(offset),
+                                   "FAKETIME_CACHE_DURATION": "1", "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
+    trial.start(*everybody)
+    cluster.environment = usual
+    await trial.expect_everybody()
+    start = now()
+    set_clocks(3_600)
+    await sleep(6)
+    await trial.expect_service()
+    set_clocks(0)
+    # The library reads its file again within 2 s, and a reading of another machine's clock counts for 5 s.
+    trial.record.leaps.append(Leap(start, now() + 7 * SECOND, 3_600 * SECOND))
+    if not any(each.is_decided() and each.request.made() > each.answered + 60 * SECOND for each in trial.record.attempts):
+        raise Stuck("no ID from the future was decided, so the leap had no effect")
+    await sleep(9)

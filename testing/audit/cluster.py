@@ -55,6 +55,8 @@ class Cluster:
         self.children, self.gateways, self.edges = [], [], {}
         self.file, self.spares, self.edge_options = {"nodes": {}}, [], ""
         self.voters = []
+        # Whether the nodes of a replica set that start together share a process.
+        self.shares_processes = False
         # Held by pidfd, so that a signal can never reach a stranger with a reused ID.
         self.running = {}
 
@@ -85,7 +87,8 @@ class Cluster:
         await until(f"{name} says '{text}'", is_there)
 
     async def create(self, settings):
-        self.launch("dev", f"dev --dir {self.folder} --process-per-node --no-archive --set card_key= {as_options({'spares': 0, **settings})}")
+        apart = "" if self.shares_processes else "--process-per-node"
+        self.launch("dev", f"dev --dir {self.folder} {apart} --no-archive --set card_key= {as_options({'spares': 0, **settings})}")
         await self.wait_for_log("dev", "Every node is serving")
         self.read_file()
         status = await self.status()
@@ -184,7 +187,13 @@ class Cluster:
             os.close(self.running.pop(name))
 
     def start(self, names):
-        for name in self.each(names):
+        names = self.each(names)
+        together = [name for name in names if name in self.nodes and self.shares_processes]
+        for replica in {name.partition("s")[0] for name in together}:
+            nodes = [name for name in together if name.partition("s")[0] == replica]
+            pid = self.launch(replica, f"node --name {','.join(nodes)}").pid
+            self.running |= {name: os.pidfd_open(pid) for name in nodes}
+        for name in (name for name in names if name not in together):
             command = f"node --name {name}"
             if name in self.voters:
                 command = f"arbiter --name {name}"
@@ -205,7 +214,7 @@ class Cluster:
     def check_running(self):
         for name, pidfd in self.running.items():
             if has_ended(pidfd):
-                codes = [child.poll() for child in self.children if name in child.args]
+                codes = [child.poll() for child in self.children if name in ",".join(child.args).split(",")]
                 raise Stuck(f"{name} ended by itself; its exit codes so far are {codes}")
 
     def save_disk(self, name, label):

@@ -23,7 +23,7 @@ def from_binary(data):
 def from_row(row, micros, as_id):
     hold = as_id(row["hold"]) if row.get("hold") is not None else None
     return Change((row["slot"], row["place"]), micros * 1_000, int(row["account"]), as_id(row["id"]),
-                  getattr(names, row["kind"].upper()), OUTCOMES[row["outcome"]], *map(row.get, MONEY), hold)
+                  getattr(names, row["kind"].upper()), OUTCOMES[row["outcome"]], *(int(row[field]) for field in MONEY), hold)
 
 
 def from_json(data):

@@ -2,7 +2,7 @@
 
 from bisect import bisect_left
 from collections import defaultdict
-from itertools import accumulate
+from itertools import accumulate, pairwise
 
 from account import Account
 from api_promises import API_CHECKS
@@ -13,8 +13,10 @@ from upkeep_promises import UPKEEP_CHECKS
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
-# How late an expiry may be, by docs/reference/load.md.
+# How late an expiry may be, except after an outage, by docs/concepts/guarantees.md.
 LEDGER_LAG = 5 * SECOND
+# A shard that decides nothing for this long is not serving.
+SILENCE = SECOND
 GATEWAY_KINDS = {AUTHORIZE, REDUCE_HOLD, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"
 
@@ -99,18 +101,21 @@ def order_follows_real_time(record):
         yield from overtakings(record, [each for each in decided(record) if each.shard() == shard], [])
 
 
-def positions_tell_shard_and_time(record):
-    """An account has one shard, which its places name. A slot's number is its Unix millisecond."""
+def positions_tell_the_shard(record):
+    """An account has one shard, which its places name. Only a split moves it, from the parent to the child, at its slot."""
     if not record.shards:
         return
-    shards, sent = {}, first_sendings(record)
-    error = record.ledger_lead + max((fault.skew for fault in record.clock_faults), default=0)
-    for attempt in decided(record):
-        if not shards.setdefault(attempt.request.account, attempt.shard()) == attempt.shard() < record.shards:
+    latest = {}
+    for attempt in sorted(decided(record), key=lambda each: each.position):
+        before = latest.get(attempt.request.account, attempt)
+        shards = {before.shard()}
+        for parent, child, slot in record.splits:
+            if parent in shards and before.position[0] <= slot < attempt.position[0]:
+                shards.add(child)
+        born = [split.child for split in record.splits if split.slot < attempt.position[0]]
+        if attempt.shard() not in shards or attempt.shard() not in (*range(record.shards), *born):
             yield f"{attempt} is not in its account's shard"
-        earliest = sent[identity(attempt)].sent - error
-        if not earliest <= attempt.position[0] * MILLISECOND <= attempt.answered + error:
-            yield f"{attempt} has a slot from another time"
+        latest[attempt.request.account] = attempt
 
 
 def trouble_stays_in_its_shard(record):
@@ -125,11 +130,31 @@ def trouble_stays_in_its_shard(record):
         yield from (f"{attempt} during {trouble}" for attempt in attempts if attempt.is_miss())
 
 
+def gaps_in_ledger_time(record, shard):
+    """Yields from when to when the shard's ledger time may be further behind, and by how much.
+
+    That is the length of an outage which half of its machines shared, until it has served for half as long.
+    """
+    downtimes = [each for each in record.downtimes if each.shard == shard]
+    answers = sorted(each.answered for each in decided(record) if each.shard() == shard) if downtimes else []
+    start = gap = served = 0
+    for before, after in pairwise(answers):
+        if after - before < SILENCE:
+            served += after - before
+        elif any(before < each.end and each.start < after for each in downtimes):
+            if gap:
+                yield start, before, gap
+            start, gap, served = before, gap + after - before, served if gap else 0
+        if gap and (served > gap // 2 or after == answers[-1]):
+            yield start, after, gap
+            gap = 0
+
+
 def one_order_explains_every_answer(record):
     """An effect that is lost, doubled or never acknowledged spoils the next balance.
 
-    All accounts share one ledger time, so once any hold is seen to have expired, every hold that
-    ends no later must be gone in all later positions.
+    A shard's accounts share one ledger time, so once any hold is seen to have expired, every hold of that
+    shard that ends no later must be gone in all later positions.
     """
     sent, firsts = first_sendings(record), {}
     # The record has no answers for a clearing file's rows, so `every_row_is_posted_once` judges those accounts.
@@ -137,17 +162,20 @@ def one_order_explains_every_answer(record):
     for attempt in sorted(replayed, key=lambda each: (not each.tells_amount(), each.answered)):
         contents = attempt.payload if attempt.request.is_read() else b""
         firsts.setdefault((attempt.position, attempt.request.account, contents), attempt)
-    accounts, time = {}, 0
+    accounts, times = {}, defaultdict(int)
+    gaps = {shard: list(gaps_in_ledger_time(record, shard)) for shard in {each.shard() for each in firsts.values()}}
     for (_, number, _), attempt in sorted(firsts.items()):
         before = accounts[number] if number in accounts else [Debtor() if number in DEBTORS else Account(number)]
-        time = max(time, sent[identity(attempt)].sent - LEDGER_LAG)
+        shard, asked = attempt.shard(), sent[identity(attempt)].sent
+        behind = max((gap for start, end, gap in gaps[shard] if start <= asked <= end), default=0)
+        time = times[shard] = max(times[shard], asked - LEDGER_LAG - behind)
         after = {}
         for account in before:
             for successor in account.successors(attempt, time, attempt.answered + record.ledger_lead):
                 after.setdefault(successor.future(), successor)
         if after:
             before[0].remember(attempt)
-            time = min(account.time for account in after.values())
+            times[shard] = min(account.time for account in after.values())
         elif before:
             state = {key: value for key, value in vars(before[0]).items() if key not in MEMORIES}
             yield f"{attempt} cannot follow {state} at a ledger time of {time} or later"
@@ -158,21 +186,28 @@ def no_balance_is_below_its_limit(record):
     return (f"{attempt}" for attempt in decided(record) if attempt.balance is not None and attempt.balance < LIMIT)
 
 
-def is_invalid(attempt):
+def is_invalid(attempt, lead=0):
     request = attempt.request
     if request.kind in (AUTHORIZE, CREDIT) and not 0 < request.amount <= LARGEST:
         return True
-    return not request.is_read() and request.made() > attempt.answered + 60 * SECOND
+    return not request.is_read() and request.made() > attempt.answered + lead + 60 * SECOND
+
+
+def admitted_by_a_leap(record):
+    """An ID may be a minute beyond what most wall clocks show. Once it is decided, a retry may get that answer."""
+    return {identity(attempt) for leap in record.leaps for attempt in decided(record)
+            if attempt.sent <= leap.end and leap.start <= attempt.answered and not is_invalid(attempt, leap.lead)}
 
 
 def refusals_have_their_reasons(record):
+    admitted = admitted_by_a_leap(record)
     winners = {attempt.request.name(): attempt.request for attempt in decided(record)}
     for attempt in record.attempts:
         request, outcome = attempt.request, attempt.outcome
         is_forbidden = attempt.as_gateway and request.kind not in GATEWAY_KINDS
         if attempt.is_decided() and is_forbidden or outcome == FORBIDDEN and attempt.api != WIRE and not is_forbidden:
             yield f"{attempt} does not go by its role"
-        elif is_invalid(attempt) and attempt.is_decided():
+        elif is_invalid(attempt) and attempt.is_decided() and identity(attempt) not in admitted:
             yield f"{attempt} is invalid"
         elif outcome == INVALID and not is_invalid(attempt):
             yield f"{attempt} is valid"
@@ -237,7 +272,7 @@ CHECKS = [
     positions_are_unique,
     retries_get_the_first_answer,
     order_follows_real_time,
-    positions_tell_shard_and_time,
+    positions_tell_the_shard,
     trouble_stays_in_its_shard,
     one_order_explains_every_answer,
     no_balance_is_below_its_limit,

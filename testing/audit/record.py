@@ -167,6 +167,30 @@ class ClockFault(NamedTuple):
     skew: int
 
 
+class Leap(NamedTuple):
+    """A time in which the scenario kept most wall clocks `lead` ahead."""
+
+    start: int
+    end: int
+    lead: int
+
+
+class Downtime(NamedTuple):
+    """A time in which half or more of a shard's replicas, spares and voters were dead or frozen."""
+
+    shard: int
+    start: int
+    end: int
+
+
+class Split(NamedTuple):
+    """`slot` is the last that the parent and the child have in common."""
+
+    parent: int
+    child: int
+    slot: int
+
+
 class Trouble(NamedTuple):
     """A time in which only one shard's nodes were harmed. `others` are the nodes and routers that were not."""
 
@@ -190,6 +214,10 @@ class Change(NamedTuple):
     posted_change: int
     balance: int
     hold: int | None
+
+    def shard(self):
+        """An expiry's place is negative."""
+        return self.position[1] >> 32 & 0xFFFF
 
 
 class Reading(NamedTuple):
@@ -241,6 +269,9 @@ class Record:
     shards: int | None = None
     attempts: list = field(default_factory=list)
     clock_faults: list = field(default_factory=list)
+    leaps: list = field(default_factory=list)
+    downtimes: list = field(default_factory=list)
+    splits: list = field(default_factory=list)
     troubles: list = field(default_factory=list)
     silences: list = field(default_factory=list)
     # Times in which new requests must be decided through each of `apis`.

@@ -99,7 +99,7 @@ async def restore(source, old, backup, shapes, random):
     shape = dict(zip(["replicas", "shards"], shapes[0].split("x")))
     await source.run(f"restore --from {source.folder / backup.label} --dir {cluster.folder} {as_options(SETTINGS | shape)}")
     inherited = up_to(old, backup.slot)
-    record = Record(old.retry_window, clock_faults=old.clock_faults)
+    record = Record(old.retry_window, clock_faults=old.clock_faults, leaps=old.leaps, downtimes=old.downtimes)
     try:
         await cluster.create({})
         answers = await question(cluster, old, backup, random)

@@ -18,6 +18,7 @@ from functools import partial
 from itertools import islice
 from pathlib import Path
 
+import burst_scenarios  # noqa: F401
 import card_scenarios  # noqa: F401 (it adds to SCENARIOS)
 import clock_scenarios  # noqa: F401 (so do the other scenarios, and the rules)
 import api_rules  # noqa: F401
@@ -25,12 +26,14 @@ import api_scenarios  # noqa: F401
 import api_tamper
 import feed_scenarios  # noqa: F401
 import flood_scenarios  # noqa: F401
+import process_scenarios  # noqa: F401
 import purchase_scenarios  # noqa: F401
 import purchase_tamper
 import router_scenarios  # noqa: F401
 import shard_scenarios  # noqa: F401
 import spare_scenarios  # noqa: F401
 import tamper
+import upgrade_scenarios  # noqa: F401
 import upkeep_scenarios  # noqa: F401
 import upkeep_tamper
 from cluster import Stuck

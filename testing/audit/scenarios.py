@@ -16,7 +16,10 @@ JUMPY = {"crash_after": 20}
 
 
 def scenario(*grids, extras="", **settings):
-    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `apis`, and `by_hand` for a cluster from `init`."""
+    """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `apis`, and `by_hand` for a cluster from `init`.
+
+    With `shared`, each replica set is one process. With `previous`, the cluster begins on release 0.4.
+    """
 
     def add(function):
         for grid in grids:
@@ -72,18 +75,34 @@ async def rejoin_with_bad_disks(trial):
         await trial.lean_on(*nodes)
 
 
+async def accept_loss(trial):
+    cluster = trial.cluster
+    shards = [str(number) for number in range(cluster.file["shards"])]
+
+    async def all_wait():
+        text = await cluster.run("status", may_fail=True)
+        return all(f"shard {number} waits for" in text for number in shards)
+
+    await until("every shard waits for the lost folders", all_wait)
+    await trial.expect_silence("no operator has given the lost folders up", *cluster.nodes)
+    await cluster.run(f"recover accept-loss --shard {','.join(shards)} --lose-acknowledged-answers")
+
+
 @scenario("2x1", "3x1", "2x2", **PATIENT)
 async def everything_dies(trial):
-    """All but one replica come back first, with disks that are old, empty or damaged."""
+    """All but one replica come back first, with disks that are old, empty or damaged.
+
+    An emptied folder may have had more than the intact one, so the shard must then wait for an operator. That loses nothing here.
+    """
     cluster, intact = trial.cluster, replica(trial, 1)
     spoiled = all_but(trial, intact)
     for node in spoiled:
         await trial.save_running_disk(node, "old")
     await trial.expect_everybody()
-    for spoil in [
-        lambda node: cluster.restore_disk(node, "old"),
-        cluster.empty_disk,
-        lambda node: cluster.damage_disk(node, "log"),
+    for spoil, is_lost in [
+        (lambda node: cluster.restore_disk(node, "old"), False),
+        (cluster.empty_disk, True),
+        (lambda node: cluster.damage_disk(node, "log"), False),
     ]:
         await trial.kill("arbiter", *cluster.nodes)
         for node in spoiled:
@@ -91,6 +110,8 @@ async def everything_dies(trial):
         trial.start("arbiter", *spoiled)
         await trial.expect_silence("the only intact replica is down", *spoiled)
         trial.start(*intact)
+        if is_lost:
+            await accept_loss(trial)
         await trial.expect_everybody()
 
 

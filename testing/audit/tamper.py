@@ -10,6 +10,25 @@ from record import *
 from upkeep_promises import UPKEEP_CHECKS
 
 
+def late_expiries(record, payment):
+    """A shard is silent for 20 s, in which a hold runs out. A read then still finds the hold."""
+    start, slot = payment.request.made(), payment.position[0]
+    hold = Request(PLACE_HOLD, 1, payment.request.id, 10, (1_000).to_bytes(4, "little"))
+    placed = Attempt(hold, payment.node, start, start, OK, (slot, 0), OPENING_BALANCE - 10, None)
+
+    def serving(seconds, *downtimes):
+        times = range(start + 20 * SECOND, start + (20 + seconds) * SECOND, SECOND // 2)
+        reads = [placed._replace(request=Request(READ, 1), sent=at, answered=at, position=(slot + at - start, 0)) for at in times]
+        return replace(record, attempts=[placed, *reads], downtimes=list(downtimes))
+
+    outage, replay = Downtime(0, start + SECOND, start + 19 * SECOND), check.one_order_explains_every_answer
+    if any(replay(serving(5, outage))):
+        raise AssertionError("a hold may not wait even after an outage")
+    yield "a late expiry without an outage", replay, serving(1)
+    yield "a late expiry after another shard's outage", replay, serving(1, outage._replace(shard=1))
+    yield "an expiry that waits for longer than an outage allows", replay, serving(12, outage)
+
+
 def forgeries(record):
     """Yields what was planted, the check that must object, and the forged record."""
     probed = [each for each in record.attempts if each.node and each.outcome == OK]
@@ -46,9 +65,10 @@ def forgeries(record):
     ]:
         yield f"an overtaking across shards, with {planted}", check.order_follows_real_time, replace(overtaker, clock_faults=faults)
     slot, place = read.position
-    for planted, position in [("another shard", (slot, place + 2**32)), ("an early slot", (slot - 1_000, place)),
-                              ("a late slot", (slot + 1_000 + (read.answered - read.sent) // MILLISECOND, place))]:
-        yield planted, check.positions_tell_shard_and_time, replace(adding(read._replace(position=position)), shards=2)
+    moved = adding(read._replace(position=(slot + 1, place + 2**32)), to=[read])
+    for planted, splits in [("another shard", []), ("a child before its split", [Split(0, 1, slot + 1)]),
+                            ("a move after the split", [Split(0, 1, slot - 1)]), ("another parent's child", [Split(2, 1, slot)])]:
+        yield planted, check.positions_tell_the_shard, replace(moved, shards=3, splits=splits)
     loaded, elsewhere = read._replace(node=None, api=LOAD), Trouble(1, [read.node], 0, 2**63)
     for planted, attempts in [("a refusal by another shard", [read, loaded, read._replace(outcome=UNAVAILABLE)]),
                               ("a wait for another shard", [read, loaded, loaded._replace(outcome=UNKNOWN)]),
@@ -71,6 +91,12 @@ def forgeries(record):
             payment._replace(outcome=outcome))
     yield "an amount of 0 approved", check.refusals_have_their_reasons, adding(
         payment._replace(request=request._replace(amount=0)))
+    hour = 3_600 * SECOND
+    early = payment._replace(request=request._replace(id=request.id + (hour // MILLISECOND << 80)))
+    for planted, leaps in [("right clocks", []), ("too small a leap", [Leap(0, 2**63, hour // 2)]),
+                           ("a leap that had ended", [Leap(0, early.sent - 1, hour)])]:
+        yield f"an ID from the future, with {planted}", check.refusals_have_their_reasons, replace(adding(early), leaps=leaps)
+    yield from late_expiries(record, payment)
     yield "a doubt for ever", check.every_doubt_is_settled, adding(
         payment._replace(outcome=UNKNOWN), to=others)
     yield "a doubt that outlived its ID", check.every_doubt_is_settled, adding(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import os
 import signal
 from random import Random
 
@@ -21,13 +22,23 @@ SIZES = {"account_memory": "32MiB", "id_memory": "128MiB", "log_bytes": "4MiB",
 CALL_SECONDS = 2
 
 
+def previous_release():
+    if not (program := os.environ.get("CLOCKWORK_0_4")):
+        raise SystemExit("Set CLOCKWORK_0_4 to the program of release 0.4, as target/tools.env does.")
+    return program
+
+
 class Trial:
     def __init__(self, binary, folder, settings, extras, seed):
         self.extras = extras
         self.settings, self.seed, self.random = {**SIZES, **settings}, seed, Random(seed)
-        self.cluster = Cluster(binary, folder)
+        self.binary = binary
+        self.cluster = Cluster(previous_release() if "previous" in extras else binary, folder)
+        self.cluster.shares_processes = "shared" in extras
         self.record = Record(self.settings["retry_window_millis"] * MILLISECOND, shards=int(settings["shards"]))
         self.steps = folder / "steps.log"
+        # Who is dead or frozen, and since when half of each shard's machines have been.
+        self.away, self.down_since = set(), {}
 
     async def tell(self, scenario, rate):
         """Returns the record. It is whole only if the scenario did not get stuck."""
@@ -72,13 +83,25 @@ class Trial:
         with open(self.steps, "a") as steps:
             print(f"{now() / 1e9:.3f} {text}", file=steps)
 
+    def note_absences(self, gone=(), back=()):
+        cluster = self.cluster
+        self.away = self.away.union(cluster.each(gone)).difference(cluster.each(back))
+        for shard in [*range(self.record.shards), *(split.child for split in self.record.splits)]:
+            machines = {*(node for node in cluster.nodes if node.endswith(f"s{shard}")), *cluster.spares, *cluster.voters}
+            if 2 * len(machines & self.away) >= len(machines):
+                self.down_since.setdefault(shard, now())
+            elif shard in self.down_since:
+                self.record.downtimes.append(Downtime(shard, self.down_since.pop(shard), now()))
+
     async def kill(self, *names):
         self.step(f"kill {names}")
+        self.note_absences(gone=names)
         await self.cluster.kill(names)
 
     async def kill_if_running(self, *names):
         """For processes that may have drained."""
         self.step(f"kill {names}")
+        self.note_absences(gone=names)
         self.cluster.signal(signal.SIGKILL, names)
         await self.cluster.wait_for_end(names)
 
@@ -93,14 +116,17 @@ class Trial:
     def start(self, *names):
         self.step(f"start {names}")
         self.cluster.start(names)
+        self.note_absences(back=names)
 
     def freeze(self, *names):
         self.step(f"freeze {names}")
+        self.note_absences(gone=names)
         self.cluster.signal(signal.SIGSTOP, names)
 
     def wake(self, *names):
         self.step(f"wake {names}")
         self.cluster.signal(signal.SIGCONT, names)
+        self.note_absences(back=names)
 
     async def pause(self, seconds, *names):
         self.freeze(*names)
@@ -178,9 +204,11 @@ class Trial:
             members = sorted(name for shard in status["shards"] for name in shard["members"])
             # After a replacement a spare has a node's place, and that node is a spare.
             self.replicas = sorted(each["name"] for each in status["nodes"]) if self.cluster.spares else self.cluster.nodes
-            return (status["serving"] and members == self.replicas and len(members) == len(self.cluster.nodes)
+            # A split makes replicas of spares.
+            children = len(self.record.splits) * self.cluster.file["replicas"]
+            return (status["serving"] and members == self.replicas and len(members) == len(self.cluster.nodes) + children
                     and all(each["state"] == "serving" for each in status["nodes"] + status["routers"])
-                    and [each["state"] for each in status["spares"]] == ["standby"] * len(self.cluster.spares))
+                    and [each["state"] for each in status["spares"]] == ["standby"] * (len(self.cluster.spares) - children))
 
         await until("every node is serving", all_serve)
 

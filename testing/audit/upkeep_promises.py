@@ -30,8 +30,15 @@ def feed_equals_the_record(record):
     firsts = changing(record) if record.readings else {}
     for reader, asked, changes in record.readings:
         for before, change in pairwise(changes):
-            if change.position <= before.position or change.time < before.time:
+            if change.position <= before.position:
                 yield f"{reader} got {change} after {before}"
+        # Each shard has its own ledger time, and an account takes its time along to another shard.
+        latest = {}
+        for change in changes:
+            for key in ("shard", change.shard()), ("account", change.account):
+                if change.time < latest.get(key, change).time:
+                    yield f"{reader} got {change} after {latest[key]}"
+                latest[key] = change
         missing = {position for position, attempt in firsts.items() if attempt.answered < asked}
         for change in changes:
             missing.discard(change.position)

@@ -25,6 +25,8 @@ def feed_forgeries(record):
         ("another outcome", equals, with_first(AUTHORIZE, {"outcome": FROZEN})),
         ("another ID", equals, with_first(CREDIT, {"id": 1})),
         ("time going back", equals, with_first(CREDIT, {"time": 0})),
+        ("time going back within a shard", equals, whole._replace(
+            changes=[each._replace(time=each.time + SECOND * (each.account == 1)) for each in whole.changes])),
         ("time running ahead", upkeep.ledger_time_is_not_ahead, whole._replace(
             changes=[each._replace(time=each.time + MOST_LEAD + SECOND) for each in whole.changes])),
         ("an early end", equals, whole._replace(changes=[each for each in whole.changes if each.position < last])),
