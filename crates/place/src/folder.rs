@@ -58,9 +58,12 @@ impl Folder {
     }
 
     pub fn is_empty(&self) -> io::Result<bool> {
-        let is_of_new_volume =
-            |entry: io::Result<fs::DirEntry>| entry.is_ok_and(|it| it.file_name() == "lost+found");
-        Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.all(is_of_new_volume)))
+        // A new volume has the first, and a writer that is killed in its very first file leaves the second.
+        let is_nothing = |name: &str| name == "lost+found" || name.starts_with(UNFINISHED);
+        let is_nothing = |entry: io::Result<fs::DirEntry>| {
+            entry.is_ok_and(|it| is_nothing(&it.file_name().to_string_lossy()))
+        };
+        Ok(if_found(fs::read_dir(&self.path))?.is_none_or(|mut entries| entries.all(is_nothing)))
     }
 
     pub fn begin_writing(&self) -> io::Result<()> {

@@ -21,9 +21,9 @@ SECONDS_TO_REACH = 90
 class AimedCuts(cuts.Round):
     """Two replicas, a spare, a voter and an archiver, each on a disk that keeps only what POSIX promises. It needs /dev/fuse."""
 
-    def __init__(self):
+    def __init__(self, **sizes):
         cuts.prepare()
-        cuts.SIZES |= CALM | {"checkpoint_every": "256KiB"}
+        cuts.SIZES |= CALM | {"checkpoint_every": "256KiB"} | sizes
         super().__init__(random.Random(0), "strict", replicas=2, spares=1)
         self.points, self.count = {name: self.c.points(name) for name in self.servers}, 0
 
