@@ -4,6 +4,7 @@ mod debian;
 mod dependencies;
 mod fuzz;
 mod lint;
+mod package;
 mod previous_release;
 mod python;
 mod regressions;
@@ -60,6 +61,8 @@ enum Task {
         #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
         args: Vec<String>,
     },
+    /// Builds a Debian package and a portable wheel under target/package, installs both outside the checkout, and tries them.
+    Package(package::Args),
     /// Builds the release that testing/previous-releases names, and prints the path of its program.
     PreviousRelease,
     /// Writes the samples of this release's version in testing/formats. Never run it for a version that has been released.
@@ -81,6 +84,7 @@ fn main() -> anyhow::Result<ExitCode> {
             finish(cargo().args(["run", "--profile", "sim", "--package", "clockwork-sim", "--"]).args(args))
         }
         Task::Model { args } => model(&args),
+        Task::Package(args) => package::run(&args),
         Task::PreviousRelease => previous_release::run(),
         Task::Samples => samples(),
         Task::Fuzz(args) => fuzz::run(&args),

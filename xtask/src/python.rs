@@ -15,17 +15,22 @@ const REQUIREMENTS: &str = "testing/end_to_end/requirements.txt";
 pub struct Python(PathBuf);
 
 impl Python {
-    /// It is made again when the requirements change.
+    /// That of the tests.
     pub fn obtain() -> anyhow::Result<Self> {
         debian::CURL.obtain()?;
-        let python = Self(root().join("target/python"));
+        Self::with_requirements(root().join("target/python"), REQUIREMENTS)
+    }
+
+    /// It is made again when the file of `requirements` changes.
+    pub fn with_requirements(folder: PathBuf, requirements: &str) -> anyhow::Result<Self> {
+        let python = Self(folder);
         let installed = python.0.join("requirements.txt");
-        let wanted = fs::read(root().join(REQUIREMENTS))?;
+        let wanted = fs::read(root().join(requirements))?;
         if !python.program("python").exists() || fs::read(&installed).ok().as_ref() != Some(&wanted) {
             python.create()?;
             python
-                .install(&root().join(REQUIREMENTS))
-                .context("the tests need Python 3.11 or later; name one in CLOCKWORK_PYTHON")?;
+                .install(&root().join(requirements))
+                .context("this needs Python 3.11 or later; name one in CLOCKWORK_PYTHON")?;
             fs::write(installed, wanted)?;
         }
         Ok(python)
