@@ -2,14 +2,14 @@
 //!
 //! An archive that lacks one change cannot vouch for any request from before the restore. The backup's log has the missing ones.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use archive::{ArchiveError, BackupHistory, Filling, Limits, Writer};
 use ledger::Trail;
 use types::feed::Block;
 use types::{ClusterId, ShardId, Slot};
 
-use crate::backup::{Backup, BackupError, Place, Summary};
+use crate::backup::{Backup, BackupError, Place, Summary, side_by_side};
 
 /// An archiver that still runs begins a new term as it loses the cluster, and work that began before is then done again.
 const MOST_TRIES: usize = 5;
@@ -41,14 +41,23 @@ impl Backup {
         }
         let writer = Writer::open(place.clone(), cluster, Limits::default())?;
         let (mut left, mut tries) = (BTreeSet::from_iter(self.summary().shards()), 1);
-        // A child has a track once its parent's has passed the cut.
-        while let Some((shard, end)) = writer.short_of(slot)?.into_iter().find(|it| left.contains(&it.0)) {
-            match self.fill_shard(&writer, shard, end) {
-                Err(BackupError::Archive(ArchiveError::Overtaken)) if tries < MOST_TRIES => tries += 1,
-                filled => _ = (filled?, left.remove(&shard)),
+        // A child has a track once its parent's has passed the cut, so it is filled in a later round.
+        loop {
+            let short =
+                BTreeMap::from_iter(writer.short_of(slot)?.into_iter().filter(|it| left.contains(&it.0)));
+            if short.is_empty() {
+                return Ok(());
             }
+            let fill = |shard| match self.fill_shard(&writer, shard, short[&shard]) {
+                Err(BackupError::Archive(ArchiveError::Overtaken)) if tries < MOST_TRIES => Ok(None),
+                filled => filled.map(|()| Some(shard)),
+            };
+            // A child's birth begins a new term, which would overtake every other shard.
+            let at_once = if writer.has_tracks_of(&left) { self.room_for(1) } else { 1 };
+            let filled = side_by_side::for_shards(at_once, short.keys().copied(), fill)?;
+            let filled = BTreeSet::from_iter(filled.into_iter().flatten());
+            (left, tries) = (&left - &filled, tries + usize::from(filled.is_empty()));
         }
-        Ok(())
     }
 
     fn fill_shard(&self, writer: &Writer, shard: ShardId, end: Slot) -> Result<(), BackupError> {

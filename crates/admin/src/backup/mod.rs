@@ -20,11 +20,12 @@ mod replay;
 mod restore;
 #[cfg(test)]
 mod sample;
+mod side_by_side;
 #[cfg(test)]
 mod split_sample;
 mod take;
 
-pub use continuous::{Follower, Kept, Progress, Retention, Watch, When};
+pub use continuous::{Follower, Kept, Pace, Progress, Retention, Watch, When};
 pub use error::BackupError;
 pub use files::decode_segment;
 pub use manifest::{Manifest, ShardFiles, Summary};

@@ -14,6 +14,7 @@ use types::{Decided, Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot}
 use crate::backup::continuous::Moment;
 use crate::backup::files::{Shelf, decode_segment, read_unchecked};
 use crate::backup::manifest::Contents;
+use crate::backup::side_by_side::{self, likely_memory};
 use crate::backup::take::Countdown;
 use crate::backup::{BackupError, Kept, Manifest, Place, ShardFiles, Summary, When};
 use crate::migrate::cards::Census;
@@ -110,9 +111,16 @@ impl Backup {
         self.moment.as_ref().ok_or_else(ordinary)?.cut(to)
     }
 
-    /// Rebuilds every shard in memory, one at a time, as a restore would.
+    /// About how much memory its largest shard takes. The early formats do not tell, so their shards are rebuilt in turn.
+    pub(super) fn largest_ledger(&self) -> u64 {
+        let Contents::Current(manifest) = &self.contents else { return u64::MAX };
+        manifest.shards.iter().map(|it| likely_memory(it, manifest.settings.id_memory)).fold(0, u64::max)
+    }
+
+    /// Rebuilds every shard in memory, as a restore would.
     pub fn verify(&self) -> Result<Vec<Rebuilt>, BackupError> {
-        self.summary.shards().map(|shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() })).collect()
+        let rebuild = |shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() });
+        side_by_side::for_shards(self.room_for(1), self.summary.shards(), rebuild)
     }
 
     /// By shard, which history it has, unless its format does not say. This reads only the logs.
@@ -129,7 +137,7 @@ impl Backup {
                 Contents::Old(old) => Ok(old.lineage(shard.0, &files)?.map(records::lineage)),
             }
         };
-        self.summary.shards().map(of_shard).collect()
+        Ok(side_by_side::for_shards(self.room_for(1), self.summary.shards(), of_shard)?.into_iter().collect())
     }
 
     /// Whether it is known that the feed has no change after `slot`, up to the backup's own. A checkpoint does not say what led to it.

@@ -12,16 +12,18 @@
 //! The configurations and the folders are functions of the backup and the cluster file alone. So each machine can
 //! restore its own node, in any order.
 
-use std::sync::Arc;
+use std::sync::{Arc, mpsc};
+use std::thread;
 
 use config::Cluster;
 use ledger::{Ledger, Resharder};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovery, Store};
 use types::{Configuration, Currency, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId};
 
-use crate::backup::{Backup, BackupError, Rebuilt, Summary};
+use crate::backup::{Backup, BackupError, Rebuilt, Summary, side_by_side};
 
 const FOLDERS_EPOCH: Epoch = Epoch(1);
+const QUEUED_PARTS: usize = 8;
 
 impl Summary {
     /// The first configuration of each shard of `cluster`, if that is restored from this backup.
@@ -67,7 +69,7 @@ impl Summary {
 }
 
 impl Backup {
-    /// Fills the data folders of `nodes`, which are on this machine. One shard is in memory at a time. Accounts that have no
+    /// Fills the data folders of `nodes`, which are on this machine. As many shards as fit are in memory at once. Accounts that have no
     /// currency get the one that is given. If the cluster `keeps_archive`, a shard waits for the choices that only that has.
     pub fn restore(
         &self,
@@ -76,36 +78,30 @@ impl Backup {
         currency: Option<Currency>,
         keeps_archive: bool,
     ) -> Result<Vec<Rebuilt>, BackupError> {
-        let mut restored = Vec::new();
-        for shard in cluster.grid.first_shards() {
-            let replicas = nodes & cluster.grid.home_nodes(shard);
-            if replicas.is_empty() {
-                continue;
-            }
+        let replicas_of = |shard| nodes & cluster.grid.home_nodes(shard);
+        let shards = Vec::from_iter(cluster.grid.first_shards().filter(|&it| !replicas_of(it).is_empty()));
+        // A new shard is as large as so many old ones, and is made beside one of those.
+        let size = self.summary().shards().count().div_ceil(cluster.grid.first_shards().count()) as u64;
+        let at_once = self.room_for(size + 1).min(shards.len()).max(1);
+        let loads_in_a_shard = (self.room_for(size) / at_once).max(1);
+        side_by_side::for_shards(at_once, shards, |shard| {
             let configuration = self.summary().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
-            let folders = replicas.iter().map(|node| self.blank_folder(cluster, node));
+            let folders = replicas_of(shard).iter().map(|node| self.blank_folder(cluster, node));
             let folders = folders.collect::<Result<Vec<_>, _>>()?;
-            let mut ledger = self.reshard(&configuration, currency, keeps_archive)?;
-            restored.push(Rebuilt { shard, stats: ledger.stats() });
-            tracing::info!("writing the new shard {}", shard.0);
-            let checkpoint = Arc::new(Checkpoint::first_of(
-                &mut ledger,
-                cluster.tuning.part_bytes as usize,
-                |_, part| {
-                    folders.iter().try_for_each(|folder| folder.run(Job::WritePart(part.clone())).map(drop))
-                },
-            )?);
-            drop(ledger);
-            for (node, folder) in replicas.iter().zip(folders) {
-                // This loads the folder again, as its node will.
+            let ledger = self.reshard(&configuration, currency, keeps_archive)?;
+            let rebuilt = Rebuilt { shard, stats: ledger.stats() };
+            let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
+            tracing::info!("loading the new shard {} again, as its nodes will", shard.0);
+            side_by_side::map(loads_in_a_shard, replicas_of(shard).iter().zip(folders), |(node, folder)| {
                 let install =
                     Job::Install { checkpoint: checkpoint.clone(), configuration: configuration.clone() };
-                if !matches!(folder.run(install)?, Done::Recovered(Recovery::Intact(_))) {
-                    return Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone()));
+                match folder.run(install)? {
+                    Done::Recovered(Recovery::Intact(_)) => Ok(()),
+                    _ => Err(BackupError::NotReadBack(cluster.node(node).data_dir.clone())),
                 }
-            }
-        }
-        Ok(restored)
+            })?;
+            Ok(rebuilt)
+        })
     }
 
     fn blank_folder(&self, cluster: &Cluster, node: NodeId) -> Result<Store<FileDisk>, BackupError> {
@@ -150,10 +146,14 @@ impl Backup {
         for old in map.overlap(shard, &summary.shard_map).iter() {
             // Just after a split, both halves may still have all the accounts.
             let was_its_own = |account| !has_splits || summary.shard_map.shard_for(account) == old;
+            let ledger = self.replay(old)?;
+            tracing::info!(
+                "moving the accounts and requests of shard {} into the new shard {}",
+                old.0,
+                shard.0
+            );
             resharder
-                .take_from(self.replay(old)?, |account| {
-                    map.shard_for(account) == shard && was_its_own(account)
-                })
+                .take_from(ledger, |account| map.shard_for(account) == shard && was_its_own(account))
                 .map_err(|misfit| BackupError::Misfit(shard, misfit))?;
         }
         if keeps_archive {
@@ -161,4 +161,27 @@ impl Backup {
         }
         Ok(resharder.with_origin(summary.cluster).finish())
     }
+}
+
+/// Writes a checkpoint's parts to all `folders`, each on a thread of its own, while the next parts are made.
+fn write_parts(
+    mut ledger: Ledger,
+    part_bytes: usize,
+    folders: &[Store<FileDisk>],
+) -> Result<Checkpoint, BackupError> {
+    tracing::info!("writing the new shard {}", ledger.shard().0);
+    thread::scope(|scope| {
+        let start = |folder| {
+            let (queue, parts) = mpsc::sync_channel(QUEUED_PARTS);
+            let write = move |part| Store::run(folder, Job::WritePart(part)).map(drop);
+            (queue, scope.spawn(move || parts.into_iter().try_for_each(write)))
+        };
+        let (queues, writers): (Vec<_>, Vec<_>) = folders.iter().map(start).unzip();
+        let made = Checkpoint::first_of(&mut ledger, part_bytes, |_, part| {
+            queues.iter().try_for_each(|queue| queue.send(part.clone()))
+        });
+        drop(queues);
+        writers.into_iter().try_for_each(|writer| writer.join().expect("writing a part does not panic"))?;
+        Ok(made.expect("a writer stops early only if it has failed"))
+    })
 }

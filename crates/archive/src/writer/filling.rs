@@ -3,6 +3,7 @@
 //! They come from a replay of the backup's log. Only its end shows that the results were those that the cluster gave (Rule 4), and that
 //! the log is of the history that the archive has read. So the files are written on the way, and one commit at the end makes them count.
 
+use std::collections::BTreeSet;
 use std::mem;
 
 use types::feed::Block;
@@ -37,6 +38,11 @@ impl Writer {
             .map(|(shard, track)| (shard, track.slot))
             .filter(|it| it.1 < slot)
             .collect())
+    }
+
+    /// Whether none of these `shards` is a child that it has yet to get to.
+    pub fn has_tracks_of(&self, shards: &BTreeSet<ShardId>) -> bool {
+        shards.iter().all(|&shard| self.head().track(shard).is_some())
     }
 
     /// Begins to add to one of those shards. The `splits` are all of the backup's.

@@ -27,7 +27,7 @@ mod survey;
 mod tail;
 mod times;
 
-pub use follower::{Follower, Retention, Watch};
+pub use follower::{Follower, Pace, Retention, Watch};
 pub(super) use moment::Moment;
 pub use moment::{Kept, When};
 pub use records::Progress;

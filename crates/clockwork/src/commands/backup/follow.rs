@@ -4,7 +4,7 @@ use std::net::{SocketAddr, TcpListener};
 use std::thread;
 use std::time::{Duration, UNIX_EPOCH};
 
-use admin::backup::{Follower, Limits, Retention, Watch};
+use admin::backup::{Follower, Limits, Pace, Retention, Watch};
 use anyhow::Context;
 use config::Cluster;
 use net::host::Priority;
@@ -21,6 +21,7 @@ pub fn run(
     place: Place,
     keep: Duration,
     limits: Limits,
+    pace: Pace,
     metrics: Option<SocketAddr>,
 ) -> anyhow::Result<()> {
     // Every thread inherits it, so a node on the same machine always runs first.
@@ -28,7 +29,7 @@ pub fn run(
     // A follower that cannot start must not first take over from one that runs.
     let listen = |address| TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"));
     let listener = metrics.map(listen).transpose()?;
-    let follower = Follower::start(cluster, place, Retention(keep), limits)?;
+    let follower = Follower::start(cluster, place, Retention(keep), limits, pace)?;
     let (stop, watch) = (Stop::on_signals()?, follower.watch());
     if let Some(listener) = listener {
         say!("Serving metrics at http://{}/metrics", listener.local_addr()?);

@@ -6,7 +6,7 @@ use std::net::SocketAddr;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use admin::backup::{Backup, Kept, Limits, Rebuilt, Summary, When};
+use admin::backup::{Backup, Kept, Limits, Pace, Rebuilt, Summary, When};
 use anyhow::ensure;
 use bytesize::ByteSize;
 use place::Place;
@@ -56,9 +56,9 @@ pub struct Args {
     #[command(flatten)]
     moment: Moment,
     /// The most to read from each shard in a second. It must outrun the checkpoints, and without --follow the log too, at 35
-    /// bytes a request
-    #[arg(long, value_name = "SIZE", default_value = "64MiB")]
-    rate: ByteSize,
+    /// bytes a request [default: 64MiB, which a follower raises as far as it must, up to 512MiB]
+    #[arg(long, value_name = "SIZE")]
+    rate: Option<ByteSize>,
     /// Give up when a shard has been down for this long. A follower that has begun its backup never does
     #[arg(long, value_name = "SECONDS", default_value_t = 30)]
     wait_seconds: u32,
@@ -113,11 +113,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         tracing::info!("the cut is at {place}");
         report(&manifest.summary(), &[], &[], &advice(&place), args.json);
     } else if let Some(place) = &args.to {
-        ensure!(args.rate >= ByteSize::kib(1), "--rate is in bytes a second; give one such as 64MiB");
+        let (rate, pace) = args.rate.map_or((ByteSize::mib(64), Pace::Rising), |rate| (rate, Pace::Fixed));
+        ensure!(rate >= ByteSize::kib(1), "--rate is in bytes a second; give one such as 64MiB");
         let longest_outage = Duration::from_secs(args.wait_seconds.into());
-        let (cluster, limits) = (args.cluster.load()?, Limits { bytes_per_s: args.rate.0, longest_outage });
+        let (cluster, limits) = (args.cluster.load()?, Limits { bytes_per_s: rate.0, longest_outage });
         if args.follow {
-            follow::run(&cluster, Place::at(place)?, args.keep, limits, args.metrics)?;
+            follow::run(&cluster, Place::at(place)?, args.keep, limits, pace, args.metrics)?;
         } else {
             let manifest = admin::backup::take(&cluster, &Place::at(place)?, limits)?;
             report(&manifest.summary(), &[], &[], &advice(place), args.json);

@@ -10,7 +10,7 @@ use storage::{Checkpoint, PartId};
 use types::{Point, ShardId, Slot};
 
 use super::source::Source;
-use super::{BETWEEN_LOOKS, Run, Trouble};
+use super::{BETWEEN_LOOKS, Pace, Run, Trouble};
 use crate::backup::BackupError;
 use crate::backup::continuous::names::{Base, Id, Name};
 use crate::backup::continuous::records::BaseRecord;
@@ -49,10 +49,13 @@ fn copy(run: &Run, source: &mut Source, need: Need) -> Result<(), BackupError> {
     let (mut writer, mut trouble) =
         (Writer::within(run.place.clone(), id.parts_folder(), shard), Trouble::default());
     while !fetch_parts(source, &checkpoint, &shared, &mut writer)? {
-        trouble.warn(&format_args!(
-            "a checkpoint of shard {} went while it was copied; if this lasts, raise --rate",
-            shard.0
-        ));
+        let advice = match run.pace {
+            Pace::Fixed => "if this lasts, raise --rate".into(),
+            Pace::Rising => {
+                format!("its bases are now read at up to {} a second", Size(source.double_rate()))
+            }
+        };
+        trouble.warn(&format_args!("a checkpoint of shard {} went while it was copied; {advice}", shard.0));
         checkpoint = source.ask(|it| it.checkpoint())?;
     }
     writer.finish(&BTreeSet::from_iter(checkpoint.parts.iter().copied()))?;

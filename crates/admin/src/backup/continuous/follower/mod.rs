@@ -48,6 +48,15 @@ impl Retention {
     }
 }
 
+/// Whether a follower may read its bases faster than it was told to.
+#[derive(Clone, Copy, Debug)]
+pub enum Pace {
+    /// It may not.
+    Fixed,
+    /// It doubles the rate whenever a checkpoint goes before it has been copied. Without new bases a restore takes ever longer.
+    Rising,
+}
+
 /// One run of a follower.
 #[derive(Debug)]
 pub struct Follower(Arc<Run>);
@@ -77,6 +86,7 @@ struct Run {
     retention: Retention,
     /// For bases. The log is fetched as fast as it comes.
     bytes_per_s: u64,
+    pace: Pace,
     number: u32,
     ids: AtomicU32,
     catalog: Mutex<Catalog>,
@@ -95,6 +105,7 @@ impl Follower {
         place: Place,
         retention: Retention,
         limits: Limits,
+        pace: Pace,
     ) -> Result<Self, BackupError> {
         let credentials = credentials_for(cluster)?;
         let header = match Header::read_from(&place)? {
@@ -117,6 +128,7 @@ impl Follower {
             header,
             retention,
             bytes_per_s: limits.bytes_per_s,
+            pace,
             number,
             ids: AtomicU32::new(1),
             survey: Mutex::new(Arc::new(reader.survey())),

@@ -15,6 +15,8 @@ const SHORT_SILENCE: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_millis(1_500);
 /// That lasts for this long, in case all of them are far away.
 const PATIENT_FOR: Duration = Duration::from_secs(30);
+/// A checkpoint also goes when its replica fails, so the rate must not double for ever.
+const FASTEST: u64 = 512 << 20;
 
 pub(super) struct Source<'a> {
     run: &'a Run,
@@ -52,6 +54,13 @@ impl<'a> Source<'a> {
                 done => return done,
             }
         }
+    }
+
+    /// Reads twice as fast from now on, and returns that rate.
+    pub fn double_rate(&mut self) -> u64 {
+        self.limits.bytes_per_s = self.limits.bytes_per_s.saturating_mul(2).min(FASTEST);
+        self.link_again(if self.patient_since.is_some() { PEER_TERMS.timeout } else { SHORT_SILENCE });
+        self.limits.bytes_per_s
     }
 
     fn link_again(&mut self, timeout: Duration) {
