@@ -13,9 +13,9 @@ def blocks(document, language):
     return "".join(found)
 
 
-def run(cluster, *command):
+def run(cluster, *command, timeout=TIMEOUT):
     environment = {"PATH": f"{BINARY.parent}:{os.environ['PATH']}"}
     environment |= {name: value for name, value in os.environ.items() if name == "LD_LIBRARY_PATH"}
-    ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=TIMEOUT)
+    ran = subprocess.run(command, cwd=cluster.folder, env=environment, capture_output=True, text=True, timeout=timeout)
     assert ran.returncode == 0, ran.stdout + ran.stderr
     return ran.stdout

@@ -2,9 +2,10 @@
 
 import re
 import sys
+from types import SimpleNamespace
 
 from documents import blocks, run
-from processes import Cluster
+from processes import TIMEOUT, Cluster
 
 
 def assert_shows(output, expected):
@@ -21,12 +22,12 @@ def test_the_lines_that_dev_prints_work(cluster):
     assert_shows(output, [f'{{..."outcome":"ok",..."balance":"{balance}"...' for balance in (10_000, 8_750, 8_750)])
 
 
-def assert_session_works(cluster, session):
+def assert_session_works(cluster, session, **options):
     """A line that begins with a dollar or with spaces is typed. Any other is what must be shown."""
     lines = session.splitlines()
     script = [line[2:] for line in lines if line.startswith(("$ ", "  "))]
     expected = [line for line in lines if not line.startswith(("$ ", "  "))]
-    assert_shows(run(cluster, "bash", "-ec", "\n".join(script)), expected)
+    assert_shows(run(cluster, "bash", "-ec", "\n".join(script), **options), expected)
 
 
 def test_the_http_guide_shows_what_happens(cluster):
@@ -57,10 +58,10 @@ def test_the_iso8583_guide_shows_what_happens(tmp_path):
         assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))
 
 
-def test_the_guide_to_a_purchase_shows_what_happens(tmp_path):
-    with Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key") as cluster:
-        setup, serve, rest = re.split(r"(?m)^\$ clockwork (.*) &\n", blocks("gateways/purchase.md", "console"))
-        assert_session_works(cluster, setup)
-        port = cluster.start(re.sub(r":\d+", ":0", serve)).wait_for(r"ISO 8583 at \S+:(\d+)\n")[1]
-        (tmp_path / "till.py").write_text(blocks("gateways/purchase.md", "python").replace("8583))", f"{port}))"))
-        assert_session_works(cluster, rest)
+def test_the_guide_to_a_card_programme_shows_what_happens(tmp_path):
+    # A busy host needs small budgets, and patience.
+    sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set crash_after=5000 --set hung_after=30000"
+    session = re.sub(r"--dir ledger|(?<=vault )--dir restored", rf"\g<0> {sizes}", blocks("start/card-programme.md", "console"))
+    session = re.sub(r"clockwork (control|statement|credit|balance|card link|card block)[^|\n]*", rf"\g<0> --deadline-ms {TIMEOUT}000 ", session)
+    (tmp_path / "till.py").write_text(blocks("start/card-programme.md", "python"))
+    assert_session_works(SimpleNamespace(folder=tmp_path), "$ trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + session, timeout=3 * TIMEOUT)
