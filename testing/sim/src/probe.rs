@@ -122,6 +122,7 @@ pub enum Probe {
     BackupCopiedCheckpoint,
     BackupReadEntries,
     BackupFellBehind,
+    BackupOfferedMoment,
 
     WitnessStoodIn,
     AnsweredWithWitness,

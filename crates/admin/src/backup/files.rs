@@ -7,7 +7,8 @@ use std::thread::{self, JoinHandle};
 
 use bytes::Bytes;
 use storage::PartId;
-use types::{Entry, Malformed, RulesVersion, ShardId};
+use types::{Entry, ShardId};
+use volumes::entries::encode_segment;
 
 use crate::backup::{BackupError, Place};
 
@@ -16,8 +17,6 @@ const IN_FLIGHT: usize = 8;
 // Whoever can write to the place can forge these files. No backup comes near these bounds.
 /// A part or an entry comes from a node in one message of at most 64 MiB, and a segment has 4 MiB besides.
 const MOST_FILE_BYTES: u64 = 80 << 20;
-/// A segment ends when its entries take at most 4 MiB of memory, which is over 32 bytes for each.
-const MOST_ENTRIES: usize = 1 << 17;
 
 type Transfer<T> = JoinHandle<Result<T, BackupError>>;
 
@@ -103,27 +102,6 @@ fn read(place: &Place, name: &str, bytes: u64) -> Result<Bytes, BackupError> {
     }
     let file = place.read_within(name, bytes)?.ok_or_else(|| BackupError::missing(name))?;
     file.map_err(|_| BackupError::altered(name))
-}
-
-/// How much an entry counts toward the size of a segment.
-pub(crate) fn memory_of(entry: &Entry) -> usize {
-    size_of::<Entry>() + entry.body.len()
-}
-
-/// Whether a later entry will record its results (Rule 4).
-pub(crate) fn has_record_to_come(entry: &Entry) -> bool {
-    entry.rules >= RulesVersion::CHECKED && entry.frames().any(|(_, it)| !it.is_empty())
-}
-
-pub(crate) fn encode_segment(entries: &[Entry]) -> Bytes {
-    postcard::to_stdvec(entries).expect("entries can be encoded").into()
-}
-
-/// The entries in one file of a shard's log.
-pub fn decode_segment(file: &[u8]) -> Result<Vec<Entry>, Malformed> {
-    let has_few = postcard::from_bytes(file).is_ok_and(|count: usize| count <= MOST_ENTRIES);
-    let entries = has_few.then(|| postcard::from_bytes(file).ok()).flatten();
-    entries.ok_or(Malformed("a file of the log holds no entries"))
 }
 
 /// Writes a shard's files, each once.

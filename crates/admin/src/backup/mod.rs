@@ -27,8 +27,8 @@ mod take;
 
 pub use continuous::{Follower, Kept, Pace, Progress, Retention, Watch, When};
 pub use error::BackupError;
-pub use files::decode_segment;
 pub use manifest::{Manifest, ShardFiles, Summary};
 use place::Place;
 pub use replay::{Backup, Rebuilt};
 pub use take::{Limits, take};
+pub use volumes::entries::decode_segment;

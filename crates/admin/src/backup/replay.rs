@@ -10,9 +10,10 @@ use config::Size;
 use ledger::{Ledger, LoadError, Loader, Memory, Stats, Trail};
 use serde::Serialize;
 use types::{Decided, Digest, Entry, Lineage, Malformed, ShardId, ShardMap, Slot};
+use volumes::entries::decode_segment;
 
 use crate::backup::continuous::Moment;
-use crate::backup::files::{Shelf, decode_segment, read_unchecked};
+use crate::backup::files::{Shelf, read_unchecked};
 use crate::backup::manifest::Contents;
 use crate::backup::side_by_side::{self, likely_memory};
 use crate::backup::take::Countdown;

@@ -84,6 +84,8 @@ fn survives_everything(mut harness: Harness, place: &str, saved: &Path, variable
     };
     let mut history = under_load(&mut harness, |harness| {
         let mut follower = follow();
+        // The backup's first moment may come after the read of this call.
+        catch_up(harness, saved);
         marks.push(catch_up(harness, saved));
         harness.run("archive --to out --until-now").exits(0);
         follower.end_with(Signal::KILL);

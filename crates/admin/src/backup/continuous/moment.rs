@@ -10,13 +10,14 @@ use rayon::prelude::*;
 use serde::Serialize;
 use storage::PartId;
 use types::{Decided, Digest, Entry, Malformed, Settings, ShardId, ShardMap, Slot, UnixTime};
+use volumes::entries::{decode_segment, encode_segment, wall_time};
+use volumes::names::{Base, Name, Segment};
+use volumes::survey::Route;
 
-use super::names::{Base, Name, Segment};
 use super::reader::Reader;
 use super::records::{BaseRecord, Header, Progress};
-use super::survey::{Leg, Route};
-use super::{times, wall_time};
-use crate::backup::files::{Shelf, Whereabouts, Writer, decode_segment, encode_segment};
+use super::times;
+use crate::backup::files::{Shelf, Whereabouts, Writer};
 use crate::backup::{BackupError, Manifest, Place, ShardFiles, Summary};
 
 /// Which moment of a backup is meant.
@@ -220,7 +221,7 @@ impl Reader {
             .elsewhere
             .extend(record.checkpoint.parts.iter().copied().zip(record.files().map(Whereabouts::File)));
         let (mut segments, mut end, mut later) = (Vec::new(), record.checkpoint.image.applied, Vec::new());
-        let pieces = Vec::from_iter(self.pieces(route, slot));
+        let pieces = Vec::from_iter(self.catalog.pieces(route, slot));
         // The last one that ends before the moment may have the shard's last entry.
         let before_last =
             pieces.iter().take_while(|(segment, _)| segment.span.last < slot).count().saturating_sub(1);
@@ -244,15 +245,6 @@ impl Reader {
         let BaseRecord { checkpoint, settings, has_archive, .. } = record;
         let files = ShardFiles { checkpoint, segments, end, witness: None, last_records };
         Ok(Plan { files, shelf, time, settings, has_archive })
-    }
-
-    /// The segments of `route`, until they are whole through `slot`.
-    pub(super) fn pieces(&self, route: &Route, slot: Slot) -> impl Iterator<Item = (Segment, Leg)> {
-        let all = route.legs.iter().flat_map(|&leg| self.segments(leg).map(move |segment| (segment, leg)));
-        let mut is_whole = false;
-        all.take_while(move |(it, leg)| {
-            !std::mem::replace(&mut is_whole, it.span.whole >= slot && it.span.last <= leg.through)
-        })
     }
 
     /// Says that `slot` cannot be restored, and what can.

@@ -5,11 +5,12 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use rayon::prelude::*;
 use types::{Entry, ShardId, Slot};
+use volumes::catalog::Catalog;
+use volumes::entries::decode_segment;
+use volumes::names::{INDEX, Id, Name, Segment};
+use volumes::survey::{Leg, Survey};
 
-use super::catalog::Catalog;
-use super::names::{INDEX, Id, Name, Segment};
-use super::survey::{Leg, Survey};
-use crate::backup::files::{decode_segment, read_checked};
+use crate::backup::files::read_checked;
 use crate::backup::{BackupError, Place};
 
 #[derive(Clone, Debug)]
@@ -60,12 +61,6 @@ impl Reader {
         self.list([segment.volume]).map(drop)
     }
 
-    /// The segments of a listed volume that have entries of `leg`.
-    pub fn segments(&self, leg: Leg) -> impl DoubleEndedIterator<Item = Segment> + use<> {
-        let segments = self.catalog.segments(leg.volume).into_iter();
-        segments.filter(move |it| leg.after < it.span.last && it.span.after < leg.through)
-    }
-
     /// The entries of a segment that lie `after` one slot, and up to another.
     pub fn entries(&self, segment: Segment, after: Slot, through: Slot) -> Result<Vec<Entry>, BackupError> {
         let mut entries = self.read([segment]).next().expect("it reads what it is asked for")?;
@@ -76,7 +71,7 @@ impl Reader {
     /// The first entry of `volume` after `slot`.
     pub fn entry_after(&mut self, volume: Id, slot: Slot) -> Result<Option<Entry>, BackupError> {
         self.list([volume])?;
-        let segment = self.segments(Leg { volume, after: slot, through: Slot::NEVER }).next();
+        let segment = self.catalog.segments_of(Leg { volume, after: slot, through: Slot::NEVER }).next();
         Ok(segment.map(|it| self.entries(it, slot, Slot::NEVER)).transpose()?.into_iter().flatten().next())
     }
 
@@ -88,7 +83,7 @@ impl Reader {
                 if self.list([leg.volume])? {
                     continue 'again;
                 }
-                for segment in self.segments(leg).rev() {
+                for segment in self.catalog.segments_of(leg).rev() {
                     entries.splice(..0, self.entries(segment, leg.after, leg.through)?);
                     // A segment that the log leaves midway says nothing of the records up to there.
                     whole = whole.or((segment.span.last <= leg.through).then_some(segment.span.whole));

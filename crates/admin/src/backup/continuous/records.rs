@@ -4,8 +4,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use storage::Checkpoint;
 use types::{ClusterId, Grid, HashKey, Settings, Slot, UnixTime};
+use volumes::names::{Base, Id, Name};
 
-use super::names::{Base, Id, Name};
 use crate::backup::files::part_name;
 use crate::backup::manifest::{most_manifest_bytes, seal, unseal};
 use crate::backup::{BackupError, Place};

@@ -12,15 +12,15 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use types::{
     BucketId, Buckets, Decided, Digest, Entry, Epoch, Point, ReplicaId, Scope, ShardId, Slot, Split, UnixTime,
 };
+use volumes::catalog::Catalog;
+use volumes::entries::{decode_segment, has_record_to_come};
+use volumes::expiry::Expired;
+use volumes::names::{Base, Id, Name};
+use volumes::survey::{Leg, Stretch, Survey};
+use volumes::tail::{File, Tail};
 
-use super::catalog::Catalog;
-use super::expiry::Expired;
-use super::names::{Base, Id, Name};
 use super::reader::Reader;
-use super::survey::{Leg, Stretch, Survey};
-use super::tail::{File, Tail};
 use super::times::slot_at;
-use crate::backup::files::{decode_segment, has_record_to_come};
 use crate::backup::{BackupError, Place};
 
 const FIRST_SHARDS: u16 = 2;
@@ -151,7 +151,7 @@ impl World {
     }
 
     fn entries(&self, reader: &Reader, leg: Leg) -> Vec<Entry> {
-        let files = reader.segments(leg).map(|it| &self.place[&Name::Segment(it).to_string()]);
+        let files = reader.catalog.segments_of(leg).map(|it| &self.place[&Name::Segment(it).to_string()]);
         let entries = files.flat_map(|file| decode_segment(file).unwrap());
         entries.filter(|it| leg.after < it.point.slot && it.point.slot <= leg.through).collect()
     }
@@ -266,7 +266,7 @@ impl World {
         assert_eq!(survey.shards_in(slot), existing, "the shards of slot {slot}");
         let end_of = |shard| {
             let route = survey.route(shard, slot, Slot::NEVER).expect("the moment was offered");
-            let pieces = reader.pieces(&route, slot).map(|(it, leg)| Leg {
+            let pieces = reader.catalog.pieces(&route, slot).map(|(it, leg)| Leg {
                 after: leg.after.max(it.span.after),
                 through: leg.through.min(it.span.last),
                 ..leg

@@ -2,11 +2,11 @@
 
 use archive::format_time;
 use types::{Entry, ShardId, Slot, UnixTime};
+use volumes::entries::wall_time;
+use volumes::names::Span;
+use volumes::survey::Leg;
 
-use super::names::Span;
 use super::reader::Reader;
-use super::survey::Leg;
-use super::wall_time;
 use crate::backup::BackupError;
 
 /// Entries that are this few slots apart may have their times in either order, though no clock went back.
@@ -53,7 +53,7 @@ impl Reader {
                 }
                 let leg =
                     Leg { volume: stretch.volume, after: stretch.span.after, through: stretch.span.last };
-                for segment in self.segments(leg).filter(|it| may_have(&it.span)) {
+                for segment in self.catalog.segments_of(leg).filter(|it| may_have(&it.span)) {
                     let entries = match self.entries(segment, leg.after, leg.through) {
                         Err(BackupError::BadFile(..)) => {
                             self.do_without(segment)?;

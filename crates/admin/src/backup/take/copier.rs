@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 
 use storage::{Checkpoint, PartId};
 use types::{Decided, Entry, Point, Slot, UnixTime};
+use volumes::entries::{has_record_to_come, memory_of};
 
 use super::backup_sources::{BackupSources, LogRange};
 use super::{Countdown, PAUSE, parts_in_order};
-use crate::backup::files::{Writer, has_record_to_come, memory_of};
+use crate::backup::files::Writer;
 use crate::backup::{BackupError, ShardFiles};
 
 const SEGMENT_BYTES: usize = 2 << 20;

@@ -8,14 +8,14 @@ use std::time::Duration;
 use config::Size;
 use storage::{Checkpoint, PartId};
 use types::{Point, ShardId, Slot};
+use volumes::names::{Base, Id, Name};
+use volumes::survey::Need;
+use volumes::tail::marker;
 
 use super::source::Source;
 use super::{BETWEEN_LOOKS, Pace, Run, Trouble};
 use crate::backup::BackupError;
-use crate::backup::continuous::names::{Base, Id, Name};
 use crate::backup::continuous::records::BaseRecord;
-use crate::backup::continuous::survey::Need;
-use crate::backup::continuous::tail::marker;
 use crate::backup::files::Writer;
 use crate::backup::take::{Countdown, parts_in_order};
 

@@ -7,12 +7,12 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use types::{Entry, Point, ShardId, Slot};
+use volumes::names::Name;
+use volumes::tail::{File, Tail};
 
 use super::Run;
 use super::source::Source;
 use crate::backup::BackupError;
-use crate::backup::continuous::names::Name;
-use crate::backup::continuous::tail::{File, Tail};
 
 const BETWEEN_SEGMENTS: Duration = Duration::from_millis(250);
 const BETWEEN_FETCHES: Duration = Duration::from_millis(50);

@@ -24,12 +24,12 @@ use place::Creation;
 use server::Restorable;
 use tls::Credentials;
 use types::{ShardId, Slot};
+use volumes::catalog::Catalog;
+use volumes::names::{Id, Name};
+use volumes::survey::Survey;
 
-use super::catalog::Catalog;
-use super::names::{Id, Name};
 use super::reader::Reader;
 use super::records::{Header, Progress};
-use super::survey::Survey;
 use crate::backup::take::{ask_for_settings, credentials_for};
 use crate::backup::{BackupError, Limits, Place};
 

@@ -7,13 +7,13 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use rayon::prelude::*;
 use types::{Slot, UnixTime};
+use volumes::catalog::Catalog;
+use volumes::names::{Base, Id, Name, Segment, Span};
+use volumes::tail::{marker, segment};
 
 use super::{Run, Trouble};
-use crate::backup::continuous::catalog::Catalog;
-use crate::backup::continuous::names::{Base, Id, Name, Segment, Span};
 use crate::backup::continuous::reader::Reader;
 use crate::backup::continuous::records::BaseRecord;
-use crate::backup::continuous::tail::{marker, segment};
 use crate::backup::{BackupError, Place};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);

@@ -8,14 +8,16 @@ use std::time::Duration;
 
 use types::{Slot, UnixTime};
 
-use super::catalog::Catalog;
-use super::names::{Base, Id};
-use super::survey::Survey;
+use crate::catalog::Catalog;
+use crate::names::{Base, Id};
+use crate::survey::Survey;
 
 /// What may be removed, oldest first.
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct Expired {
+    /// Each goes with the parts that no other has.
     pub bases: Vec<Base>,
+    /// Each goes with its segments.
     pub volumes: Vec<Id>,
 }
 

@@ -1,5 +1,8 @@
 //! A backup, which copies each shard's checkpoint and then follows its log. It asks whichever replica is drawn at random, be that
-//! cut off or about to be evicted, and every entry that it is given must be one that the shard keeps.
+//! cut off or about to be evicted, and every entry that it is given must be one that the shard keeps. A [`Follower`] makes a continuous
+//! backup of those.
+
+mod follower;
 
 use std::collections::BTreeMap;
 
@@ -7,6 +10,7 @@ use protocol::{BackupReadRequest, CallId, CopyReply};
 use storage::PartId;
 use types::{MemberId, NodeId, Point, ShardId, Slot};
 
+use self::follower::Follower;
 use super::World;
 use super::host::Pid;
 use super::streams::Stream;
@@ -17,9 +21,14 @@ use crate::probe::Probe;
 /// It begins again after about so many calls, so that checkpoints are read throughout a run.
 const CALLS_TO_BEGIN_AGAIN: u32 = 64;
 
+pub struct Backup {
+    shards: BTreeMap<ShardId, Progress>,
+    follower: Follower,
+}
+
 /// How far the backup of one shard has got.
 #[derive(Default)]
-pub struct Backup {
+struct Progress {
     /// The last entry that it has, once it has been offered a checkpoint.
     end: Option<Point>,
     /// The parts of that checkpoint which it has yet to copy.
@@ -30,7 +39,7 @@ pub struct Backup {
     call: Option<(Pid, CallId, MemberId)>,
 }
 
-impl Backup {
+impl Progress {
     fn next_request(&self) -> BackupReadRequest {
         match (self.end, self.wanted.last()) {
             (None, _) => BackupReadRequest::Checkpoint,
@@ -42,7 +51,8 @@ impl Backup {
 
 impl World {
     pub fn begin_backup(&mut self) {
-        self.backups = Some(BTreeMap::new());
+        self.backups =
+            Some(Backup { shards: BTreeMap::new(), follower: Follower::of(self.parameters.grid.shards) });
     }
 
     /// Makes the next call for each shard.
@@ -54,8 +64,9 @@ impl World {
         for shard in self.shards().iter().filter(|_| self.backups.is_some()).collect::<Vec<_>>() {
             let (holders, rng) = (self.roles(shard).holders, self.streams.of(Stream::Backup));
             let (source, begins_again) = (rng.node(holders), rng.one_in(CALLS_TO_BEGIN_AGAIN));
-            if begins_again {
-                *self.backup(shard) = Backup::default();
+            if let Some(Backup { shards, follower }) = self.backups.as_mut().filter(|_| begins_again) {
+                shards.remove(&shard);
+                follower.interrupt(shard);
             }
             let backup = self.backup(shard);
             let source = if backup.wanted.is_empty() { source } else { backup.source };
@@ -65,8 +76,8 @@ impl World {
         }
     }
 
-    fn backup(&mut self, shard: ShardId) -> &mut Backup {
-        self.backups.as_mut().expect("a backup runs").entry(shard).or_default()
+    fn backup(&mut self, shard: ShardId) -> &mut Progress {
+        self.backups.as_mut().expect("a backup runs").shards.entry(shard).or_default()
     }
 
     fn call_for_backup(&mut self, pid: Pid, shard: ShardId) {
@@ -84,9 +95,10 @@ impl World {
     }
 
     pub(super) fn reply_to_backup(&mut self, pid: Pid, call: CallId, reply: CopyReply) -> Step {
-        let mut backups = self.backups.iter_mut().flat_map(BTreeMap::values_mut);
+        let Some(Backup { shards, follower }) = &mut self.backups else { return Ok(()) };
         let is_it = |it: &mut (Pid, CallId, MemberId)| (it.0, it.1) == (pid, call);
-        let Some((member, backup)) = backups.find_map(|it| Some((it.call.take_if(is_it)?.2, it))) else {
+        let Some((member, backup)) = shards.values_mut().find_map(|it| Some((it.call.take_if(is_it)?.2, it)))
+        else {
             return Ok(());
         };
         match (backup.next_request(), reply) {
@@ -95,6 +107,7 @@ impl World {
                 let (epoch, point) = (checkpoint.image.applied_epoch, checkpoint.image.applied);
                 (backup.end, backup.source) = (Some(point), Some(pid.node));
                 backup.wanted = checkpoint.parts.clone();
+                follower.note_base(member.shard, point);
                 self.checker.note_applied(member, epoch, point)?;
             }
             (BackupReadRequest::Part(id), CopyReply::Part(bytes)) => {
@@ -109,7 +122,8 @@ impl World {
                 }
             }
             (BackupReadRequest::Committed { .. }, CopyReply::Committed { entries, .. }) => {
-                for entry in entries {
+                let after = backup.end.expect("it has a checkpoint");
+                for entry in &entries {
                     let end = backup.end.replace(entry.point).expect("it has a checkpoint");
                     demand!(
                         entry.follows(end),
@@ -121,9 +135,12 @@ impl World {
                     self.checker.note_applied(member, entry.epoch, entry.point)?;
                     self.tally.reach(Probe::BackupReadEntries);
                 }
+                if follower.take(member.shard, after, entries)? {
+                    self.tally.reach(Probe::BackupOfferedMoment);
+                }
             }
             (BackupReadRequest::Part(_) | BackupReadRequest::Committed { .. }, CopyReply::Gone) => {
-                *backup = Backup::default();
+                *backup = Progress::default();
                 self.tally.reach(Probe::BackupFellBehind);
             }
             (request, reply) => fail!(Messages, "{member:?} answers a backup's {request:?} with {reply:?}"),

@@ -8,9 +8,8 @@ use bytes::Bytes;
 use storage::PartId;
 use types::{Entry, Epoch, Point, ShardId, Slot, Split, UnixTime};
 
-use super::names::{Id, Name, Opening, Segment, Span};
-use super::wall_time;
-use crate::backup::files::{encode_segment, has_record_to_come, memory_of};
+use crate::entries::{encode_segment, has_record_to_come, memory_of, wall_time};
+use crate::names::{Id, Name, Opening, Segment, Span};
 
 /// A segment ends sooner than it is due if its entries take this much memory.
 pub const SEGMENT_BYTES: usize = 4 << 20;
@@ -71,6 +70,7 @@ impl Tail {
         self.end
     }
 
+    /// Whether a flush would give a file.
     pub fn has_unwritten(&self) -> bool {
         !self.unwritten.is_empty()
     }

@@ -2,23 +2,30 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use types::{ShardId, Split};
+use types::{ShardId, Slot, Split};
 
-use super::names::{Base, Id, Name, Opening, Segment, Span};
+use crate::names::{Base, Id, Name, Opening, Segment, Span};
+use crate::survey::{Leg, Route};
 
 /// The index, and the segments of some volumes. A summary stands for those of the others.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
+    /// Those that have begun.
     pub volumes: BTreeMap<Id, Opening>,
+    /// Those of closed volumes.
     pub summaries: BTreeMap<Id, Span>,
     /// A volume that has been listed is judged by this, and not by its summary.
     pub listed: BTreeMap<Id, BTreeSet<Segment>>,
+    /// The bases that have begun, until they are swept.
     pub attempts: BTreeSet<Id>,
+    /// Those that are whole.
     pub bases: BTreeMap<Id, Base>,
+    /// Those that some log has shown.
     pub splits: BTreeSet<Split>,
 }
 
 impl Catalog {
+    /// Notes that the file exists.
     pub fn add(&mut self, name: Name) {
         match name {
             Name::Volume(opening) => _ = self.volumes.insert(opening.id, opening),
@@ -30,6 +37,7 @@ impl Catalog {
         }
     }
 
+    /// Notes that the file is gone.
     pub fn remove(&mut self, name: Name) {
         match name {
             Name::Volume(opening) => _ = (self.volumes.remove(&opening.id), self.listed.remove(&opening.id)),
@@ -56,6 +64,21 @@ impl Catalog {
             }
         }
         segments
+    }
+
+    /// Those that have entries of `leg`.
+    pub fn segments_of(&self, leg: Leg) -> impl DoubleEndedIterator<Item = Segment> + use<> {
+        let segments = self.segments(leg.volume).into_iter();
+        segments.filter(move |it| leg.after < it.span.last && it.span.after < leg.through)
+    }
+
+    /// The segments of `route`, until they are whole through `slot`.
+    pub fn pieces(&self, route: &Route, slot: Slot) -> impl Iterator<Item = (Segment, Leg)> {
+        let all = route.legs.iter().flat_map(|&leg| self.segments_of(leg).map(move |segment| (segment, leg)));
+        let mut is_whole = false;
+        all.take_while(move |(it, leg)| {
+            !std::mem::replace(&mut is_whole, it.span.whole >= slot && it.span.last <= leg.through)
+        })
     }
 
     /// What a volume has. It is one span, unless a file is missing.

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use storage::PartId;
 use types::{BucketId, Grid, ShardId, Slot, Split, UnixTime};
 
+/// The folder of all files but segments and parts.
 pub const INDEX: &str = "index";
 
 /// Names a volume or a base. Whatever was begun later has a greater one.
@@ -24,15 +25,19 @@ pub const INDEX: &str = "index";
 pub struct Id {
     /// Each start of a follower has its own.
     pub run: u32,
+    /// It rises within a run.
     pub number: u32,
+    /// Whose log or checkpoint it has.
     pub shard: ShardId,
 }
 
 impl Id {
+    /// Where the segments of this volume are.
     pub fn log_folder(self) -> String {
         format!("log/{self}")
     }
 
+    /// Where the parts are that this base was the first to have.
     pub fn parts_folder(self) -> String {
         format!("parts/{self}")
     }
@@ -91,14 +96,18 @@ impl fmt::Display for Span {
 /// One file of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Segment {
+    /// The volume that it is part of.
     pub volume: Id,
+    /// Its entries.
     pub span: Span,
+    /// Its hash and length.
     pub contents: PartId,
 }
 
 /// Where a volume begins.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Opening {
+    /// The volume.
     pub id: Id,
     /// The slot of the entry before its first.
     pub after: Slot,
@@ -109,9 +118,11 @@ pub struct Opening {
 /// A checkpoint that lies on the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Base {
+    /// It also names the folder of its parts.
     pub id: Id,
     /// The volume that has the next entry.
     pub volume: Id,
+    /// That of the checkpoint's last entry.
     pub slot: Slot,
     /// The slot of that entry, which is the first moment that it offers.
     pub next: Slot,
@@ -122,11 +133,17 @@ pub struct Base {
 /// A file of the index or of the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Name {
+    /// A volume has begun.
     Volume(Opening),
+    /// What a closed volume has.
     Summary(Id, Span),
+    /// A base has begun.
     Attempt(Id),
+    /// A base is whole.
     Base(Base),
+    /// A shard has been split.
     Split(Split),
+    /// Some entries.
     Segment(Segment),
 }
 

@@ -8,13 +8,15 @@ use std::ops::RangeInclusive;
 
 use types::{ShardId, Slot, Split, UnixTime};
 
-use super::catalog::Catalog;
-use super::names::{Base, Id, Span};
+use crate::catalog::Catalog;
+use crate::names::{Base, Id, Span};
 
 /// As much of one volume as has no hole.
 #[derive(Clone, Debug)]
 pub struct Stretch {
+    /// The volume that it is part of.
     pub volume: Id,
+    /// Its entries.
     pub span: Span,
     /// The index of the stretch that it goes on from.
     pub previous: Option<usize>,
@@ -27,14 +29,18 @@ pub struct Stretch {
 /// The entries of a volume that lie `after` one slot, and up to another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Leg {
+    /// The volume.
     pub volume: Id,
+    /// The slot before the first.
     pub after: Slot,
+    /// The last slot.
     pub through: Slot,
 }
 
 /// How to rebuild one shard.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
+    /// Where to start.
     pub base: Base,
     /// The log from there, at least until it is whole through the moment.
     pub legs: Vec<Leg>,
@@ -54,11 +60,13 @@ pub struct Need {
 pub struct Survey {
     /// In the order of their volumes, so each comes after the one that it goes on from.
     pub stretches: Vec<Stretch>,
+    /// All that the catalog has.
     pub splits: Vec<Split>,
     first_shards: u16,
 }
 
 impl Survey {
+    /// That of a cluster which began with so many `first_shards`.
     pub fn of(catalog: &Catalog, first_shards: u16) -> Self {
         let mut bases: BTreeMap<Id, BTreeSet<(Slot, Base)>> = BTreeMap::new();
         catalog.bases.values().for_each(|&it| _ = bases.entry(it.volume).or_default().insert((it.slot, it)));
