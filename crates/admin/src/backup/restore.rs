@@ -10,7 +10,7 @@
 //! have that. And it is older than the real one, so they take the voters' word for the cuts, and not their own.
 //!
 //! The configurations and the folders are functions of the backup and the cluster file alone. So each machine can
-//! restore its own node, in any order.
+//! restore its own node, in any order, and a run that was killed can be repeated.
 
 use std::sync::{Arc, mpsc};
 use std::thread;
@@ -18,12 +18,21 @@ use std::thread;
 use config::Cluster;
 use ledger::{Ledger, Resharder};
 use storage::{Checkpoint, Done, FileDisk, Identity, Job, Recovery, Store};
-use types::{Configuration, Currency, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId};
+use types::{
+    Configuration, Currency, Digest, Ended, Epoch, Incarnation, NodeId, NodeSet, Point, Schedule, ShardId,
+};
 
 use crate::backup::{Backup, BackupError, Rebuilt, Summary, side_by_side};
 
 const FOLDERS_EPOCH: Epoch = Epoch(1);
 const QUEUED_PARTS: usize = 8;
+
+/// A data folder that a restore can go on with.
+enum Folder {
+    Blank(Store<FileDisk>),
+    /// An earlier run has given it the state with this digest, and its node has never served.
+    Filled(Digest),
+}
 
 impl Summary {
     /// The first configuration of each shard of `cluster`, if that is restored from this backup.
@@ -86,13 +95,25 @@ impl Backup {
         let loads_in_a_shard = (self.room_for(size) / at_once).max(1);
         side_by_side::for_shards(at_once, shards, |shard| {
             let configuration = self.summary().configuration_of(FOLDERS_EPOCH, cluster, shard)?;
-            let folders = replicas_of(shard).iter().map(|node| self.blank_folder(cluster, node));
-            let folders = folders.collect::<Result<Vec<_>, _>>()?;
+            let (mut blank, mut folders, mut filled) = (Vec::new(), Vec::new(), Vec::new());
+            for node in replicas_of(shard).iter() {
+                match self.open_folder(cluster, node, &configuration)? {
+                    Folder::Blank(folder) => {
+                        blank.push(node);
+                        folders.push(folder);
+                    }
+                    Folder::Filled(digest) => filled.push((node, digest)),
+                }
+            }
             let ledger = self.reshard(&configuration, currency, keeps_archive)?;
+            // The earlier run may have had another currency.
+            if let Some(&(node, _)) = filled.iter().find(|(_, digest)| *digest != ledger.state_digest()) {
+                return Err(BackupError::Occupied(cluster.node(node).data_dir.clone()));
+            }
             let rebuilt = Rebuilt { shard, stats: ledger.stats() };
             let checkpoint = Arc::new(write_parts(ledger, cluster.tuning.part_bytes as usize, &folders)?);
             tracing::info!("loading the new shard {} again, as its nodes will", shard.0);
-            side_by_side::map(loads_in_a_shard, replicas_of(shard).iter().zip(folders), |(node, folder)| {
+            side_by_side::map(loads_in_a_shard, blank.into_iter().zip(folders), |(node, folder)| {
                 let install =
                     Job::Install { checkpoint: checkpoint.clone(), configuration: configuration.clone() };
                 match folder.run(install)? {
@@ -104,7 +125,12 @@ impl Backup {
         })
     }
 
-    fn blank_folder(&self, cluster: &Cluster, node: NodeId) -> Result<Store<FileDisk>, BackupError> {
+    fn open_folder(
+        &self,
+        cluster: &Cluster,
+        node: NodeId,
+        first: &Configuration,
+    ) -> Result<Folder, BackupError> {
         let path = &cluster.node(node).data_dir;
         let identity = Identity {
             cluster: cluster.id,
@@ -115,7 +141,12 @@ impl Backup {
         let disk = FileDisk::open(path)?.reserving_space(cluster.reserve_disk);
         let folder = Store::open(disk, identity, cluster.settings, cluster.tuning, memory)?;
         match folder.run(Job::Recover)? {
-            Done::Recovered(Recovery::Blank) => Ok(folder),
+            Done::Recovered(Recovery::Blank) => Ok(Folder::Blank(folder)),
+            Done::Recovered(Recovery::Intact(found))
+                if found.configuration == *first && found.tail.is_empty() =>
+            {
+                Ok(Folder::Filled(found.ledger.state_digest()))
+            }
             _ => Err(BackupError::Occupied(path.clone())),
         }
     }

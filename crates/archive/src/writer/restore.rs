@@ -20,9 +20,13 @@ impl Writer {
         limits: Limits,
         sources: &Sources,
     ) -> Result<Self> {
-        Self::open_if(place, cluster, limits, |manifest| {
-            let descends = manifest.is_blank() || manifest.reach_in(origin_of(sources)?.cluster).is_some();
-            if descends { Ok(()) } else { Err(ArchiveError::NotRestored) }
+        Self::open_if(place.clone(), cluster, limits, |manifest| {
+            if manifest.is_blank() {
+                return Ok(());
+            }
+            let (origin, mut manifest) = (origin_of(sources)?, manifest.clone());
+            go_back_to(&mut manifest, origin.cluster, notice::history_of(&place, origin)?.as_ref());
+            manifest.reach_in(origin.cluster).map(drop).ok_or(ArchiveError::NotRestored)
         })
     }
 }
@@ -102,6 +106,27 @@ pub(super) fn origin_of(sources: &Sources) -> Result<Origin> {
     origins.max_by_key(|origin| origin.settled).ok_or(ArchiveError::NotRestored)
 }
 
+/// Makes `manifest` that of `cluster` again, if it has been or could have been. Returns whether it is now.
+///
+/// The archive forgets a restored cluster as it goes back past that one's origin. But a `backup` of that cluster names the origin, so the
+/// archive can cross that restore once more. Only a cluster that it has left will do for that, as it has seen to all losses of those.
+pub(super) fn go_back_to(
+    manifest: &mut Manifest,
+    cluster: ClusterId,
+    backup: Option<&BackupHistory>,
+) -> bool {
+    if manifest.reach_in(cluster).is_none()
+        && let Some(backup) = backup
+        && let Some(origin) = backup.lineages.iter().filter_map(|it| it.origin).max_by_key(|it| it.settled)
+        && let Some(first_shards @ 1..) = backup.lineages.len().checked_sub(backup.children.len())
+        && origin.cluster != manifest.cluster
+        && cross_restore(manifest, cluster, origin, None).is_ok()
+    {
+        manifest.tracks = vec![manifest.tracks[0]; first_shards];
+    }
+    manifest.return_to(cluster)
+}
+
 /// Makes `manifest` that of `cluster`, which was restored from `origin`. The old cluster is not there to be asked, so only the restore's
 /// notice can tell which history the `backup` has.
 ///
@@ -112,7 +137,7 @@ pub(super) fn cross_restore(
     origin: Origin,
     backup: Option<&BackupHistory>,
 ) -> Result<()> {
-    let is_own = manifest.return_to(origin.cluster);
+    let is_own = go_back_to(manifest, origin.cluster, backup);
     let reached = manifest.reach_in(origin.cluster).ok_or(ArchiveError::NotRestored)?;
     tracing::info!("cluster {cluster} was restored from a backup at slot {}", origin.slot);
     let has_all = is_own && backup.is_some_and(|it| has_every_entry(manifest, it));

@@ -8,7 +8,7 @@ use client::feed::Sources;
 use types::{ClusterId, Lineage, ShardId, Slot, Split};
 
 use super::Writer;
-use super::restore::origin_of;
+use super::restore::{go_back_to, origin_of};
 use super::shard::last_common_slot;
 use crate::entry::Span;
 use crate::manifest::{Loss, Manifest, Track};
@@ -64,7 +64,7 @@ pub(super) fn has_every_entry(manifest: &Manifest, backup: &BackupHistory) -> bo
 /// The manifest with only what it shares with `backup`. `None` if nothing in it is in the way of the backup's changes.
 pub(super) fn rewound(before: &Manifest, backup: &BackupHistory, splits: &[Split]) -> Option<Manifest> {
     let mut after = before.clone();
-    if !after.return_to(backup.cluster) || has_every_entry(&after, backup) {
+    if !go_back_to(&mut after, backup.cluster, Some(backup)) || has_every_entry(&after, backup) {
         return None;
     }
     let tracks = after.shards_and_tracks();
