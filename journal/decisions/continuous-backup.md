@@ -69,7 +69,48 @@ The age of the latest moment was read from the follower's metrics 7 times a seco
 | The follower | 0.06 cores, and 62 MB at most |
 | Restoring 4.3 million remembered requests, with the archive filled | 4.6 s |
 
-The peak, the cost to the servers, and a restore of 80 million accounts were not measured.
+### At the peak
+
+These ran on one virtual machine of 32 cores, with the follower on it too and its place in memory. The build was that of "Let a killed restore be repeated, and the archive return to a restored cluster".
+The command was `testing/harness/scripts/backup-under-load PROGRAM PLACE -- --rate 3000000 --seconds 15 --accounts 20M --history-share 0.01`, in turn with `bench` alone.
+
+| In this order | Servers' cores | Of those, for bulk disk work | p50 and p99 in ms | Stolen seconds |
+| --- | --- | --- | --- | --- |
+| No follower | 10.96 | 0.28 | 18, 53 | 62 |
+| Follower | 10.77 | 0.55 | 29, 111 | 87 |
+| Follower | 10.77 | 0.36 | 23, 77 | 78 |
+| No follower | 10.86 | 0.28 | 20, 50 | 68 |
+
+The servers' cores did not rise, and the threads that read the log took 1 to 2.5% of them more. But p99 was worse with the follower in both pairs. The host took four to six cores throughout, and more in those two runs, so they
+cannot tell the follower's part from the host's. **That the follower leaves p99 alone has not been shown.** It needs a quiet host, and the follower on another.
+
+One run had 80 million accounts for 180 s, with `--follow='--keep 30s'`. Its servers took 11.6 cores, with p99 62 ms, and it has no run to compare with.
+
+| | |
+| --- | --- |
+| Age of the latest moment, while the nodes ran | 0.23 to 0.31 s at the median of each 15 s, and 0.97 s at most |
+| The follower | 0.5 cores, and 1.4 at most. Its memory rose from 56 to 99 MB, so this run was too short to show that it is flat. |
+| `restore --dir`, from 21.7 GiB of which most was in the page cache, with 567 million remembered requests and no archive | 146 s, and 350 s of CPU |
+| Its stages | Load and replay 47 s, move into the new shards 38 s, write 44 s, load again 16 s |
+
+Ten minutes of load were not run. The replay took 5 s for each GiB of a shard's log, so ten minutes without any new base would add about two minutes. Filling an archive replays the log once more.
+
+### A restore on several cores
+
+The first profile, of 8 million accounts and 33 million requests in the dev profile, took 35 s on one core. No function had over 15%, so no single one was worth tuning. Shards are now rebuilt side by side, each folder has a thread that writes
+its parts, and the folders are loaded again together. The run above kept 2.4 cores busy, so in turn it would have taken nearly six minutes. The three changes were not timed one by one. One shard's replay and move still take one core.
+
+We first meant to count each shard as its budgets. But `dev` and `bench` give all of a machine's memory to those, so nothing would ever have run at once. The size is now estimated from the backup's files. A replay that then runs short of memory is repeated alone.
+
+At the peak a checkpoint has several GB, and the default 64 MiB/s may not copy it within a lap of the log. There would then be no new base. So a follower without `--rate` doubles its pace whenever a checkpoint goes. That is from arithmetic, and no run has shown it.
+
+### Faults
+
+`power/cuts_of_the_follower_lose_nothing.py` cuts the follower's power at 18 points, and found [one bug](../bugs/killed-first-follower-cannot-start-again.md). We also expected a successor to announce a segment whose name its killed forerunner had never synced.
+That cannot happen: each file is renamed out of the place's root, which is synced with `progress`. The sync that we had written for it was removed.
+
+The decisions are in the deterministic crate `volumes`. The main simulator feeds them the entries that its backup is given, with real records, epochs and splits, and checks each moment that they offer. It passed 120 seeds, of which 33 offered moments.
+It has no accepted losses while a backup runs, so the smaller simulation stays.
 
 `continuous/simulation.rs` runs the decisions against splits, losses, overwritten logs and kills with writes on their way. It passed 600 seeds, with `CLOCKWORK_BACKUP_SEEDS=600 cargo test -p clockwork-admin every_offered`.
 It does not drive the follower's threads, packing or the removal of parts. The tests on real processes do.
