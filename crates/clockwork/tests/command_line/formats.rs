@@ -16,9 +16,9 @@ use crate::migration::unpack;
 use crate::support::{CommandLine, PAIR, clockwork, eventually, new_id};
 
 /// The crates whose serialized types are all messages or files. Those of the others face users, and have tests of their own.
-const CRATES: [&str; 11] = [
+const CRATES: [&str; 12] = [
     "admin", "arbiter", "archive", "ledger", "net", "protocol", "register", "router", "server", "storage",
-    "types",
+    "types", "volumes",
 ];
 
 /// Each is sent for one account before the last checkpoint, and for another after it.
