@@ -42,6 +42,40 @@ A trial without any fallback then compared the two ways on one running cluster, 
 
 The price is that one node's panic, full disk or differing replay ends its neighbours too. Their shards go on with witnesses, as after the loss of the machine.
 
+## What it gains by itself
+
+These runs are of one program, close to `aca33eb9`, in which an answer still waits for two commits. They took turns on 32 virtual EPYC cores with one disk, and every check was clean. "Apart" adds `--process-per-node`.
+
+    clockwork bench --rate 3000000 --seconds 12 --accounts 20M
+
+| At the peak | p50 in ms | p99 | Servers' cores | Seconds stolen | Mean wait for the slot, and whole time inside, in ms |
+| --- | --- | --- | --- | --- | --- |
+| Apart | 7.77 | 13.70 | 10.45 | 2.11 | 0.53, 4.88 |
+| Apart | 7.77 | 12.78 | 10.71 | 1.37 | 0.50, 4.78 |
+| Apart | 8.65 | 17.69 | 11.68 | 1.52 | 0.58, 5.57 |
+| Together | 7.21 | 12.91 | 10.25 | 0.73 | 0.31, 4.18 |
+| Together | 7.83 | 16.19 | 10.81 | 4.75 | 0.32, 4.89 |
+| Together | 10.22 | 2,427,048 refused | 10.97 | 12.66 | 0.37, 19.97 |
+
+The wait for the slot fell by 0.2 ms in every run. The quietest pair differs by 0.6 ms at the median and by 0.2 to 0.5 cores, which is less than the trial's core. These runs show no gain at p99.
+The last run lost a whole core to its host, and its ledgers and syncs stalled for 50 to 100 ms. No run apart met such a host, so we cannot say whether one would have fared better.
+
+    clockwork bench --shards 16 --rate 100k --seconds 5 --accounts 200k --gateways 200 \
+        --set log_bytes=64MiB --set id_memory=64MiB --set account_memory=32MiB
+
+| Sixteen quiet shards | p50 in ms | p99 | Servers' cores | Seconds stolen |
+| --- | --- | --- | --- | --- |
+| Apart | 14.75, 13.96, 18.87 | 33.6, 29.8, 43.0 | 20.8, 21.2, 19.7 | 2.5, 1.6, 12.3 |
+| Together | 8.09, 8.29, 8.09, 8.72 | 13.6, 14.2, 12.9, 14.6 | 18.0, 18.2, 18.3, 18.2 | 0.6, 1.4, 0.4, 1.4 |
+| Together, on a busier host | 10.75, 10.49 | 21.8, 20.1 | 17.4, 17.9 | 14.9, 9.3 |
+
+## Quiet shards are still costly
+
+Sixteen shards at 100,000 a second should take 2.5 cores, and take 18. Their 32 logs wait 3.5 ms for a sync. A profile of a test build, with its folders in memory, had 70% in the core threads, and none of our functions above 1%. The cost is that of each slot, and not of the requests.
+
+We tried the spares' [pace](witness-pace.md) for this. With more than two neighbours, a replica asked for a pace of up to four while a beat's requests fitted one page of the log. In one pair of runs of test builds, on a loaded machine, that took the servers from 12.6 to 9.6 cores, and the median from 9.8 to 10.3 ms.
+It is not in the product. It makes a quiet shard four times as slow to notice a crash, every core and I/O thread still wakes in every slot, and it has not been timed on a real disk. Shards of one process do not yet share datagrams or syncs.
+
 ## Wrong guesses
 
 - We thought that a node which has drained could simply wait for its neighbours. The simulator's 57th storm had two processes drain while each had the last replica of one shard. Their other nodes stayed out, so both waited for ever. A drain that is held back for a second is now put off: all nodes serve again, and it begins anew when no shard needs one. Letting only the drained node return would have swapped the two processes' parts again and again.
@@ -52,4 +86,4 @@ The price is that one node's panic, full disk or differing replay ends its neigh
 
 ## What was checked
 
-`cargo xtask sim --profile neighbours` runs storms and splits in which each replica set is one process, and a single core can stand still. Four scenarios have `neighbour` in their names. `clockwork chaos` has three on real processes under checked load: kills and pauses, drains and restarts, and splits.
+`cargo xtask sim --profile neighbours` runs storms and splits in which each replica set is one process, and a single core can stand still. Its first 300 seeds passed, with that trial of a pace built in. Four scenarios have `neighbour` in their names. `clockwork chaos` has three on real processes under checked load: kills and pauses, drains and restarts, and splits.
