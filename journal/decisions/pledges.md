@@ -10,7 +10,7 @@ Timing each stage at `68c2bb2c` put 2.2 of the median's 8.4 ms there, more than 
 
 ## When to write the pledge
 
-A pledge cannot be written before the ledger has run, so the choice is between a later write and a second one. The commit "Try each moment for writing a pledge" has every option, and the next one removes the losers.
+A pledge cannot be written before the ledger has run, so the choice is between a later write and a second one. Commit `cb60be78` has every option, and `d146ea52` removes the losers. We measured that change before the ledger got faster and a machine's shards came to share a process.
 [The runs](../data/pledges.txt) are at 3 million a second. The host took from 1 to 77 core-seconds of each, which moved the median more than any option did. So the table has the two stages that the choice affects, sync and agreement together, for the runs that lost under 17.
 
 | Option | Mean of those stages in ms (core-seconds stolen) |
@@ -44,7 +44,7 @@ The results before a cut were not pledged in the new epoch, so they are treated 
 
 **It may be wrong.** A replica with bad memory pledges a wrong digest, and its sound replay after a restart then differs from that. It must not stop, as the runbook mends such a fault by restarting. Only members of an entry's epoch make its pledges, and an answered entry's are all equal. So two that differ prove that nothing from there on was answered, and replicas exchange theirs as an epoch begins.
 
-`cargo xtask model --only "Rule 4"` runs the shipped rules with fetches, cuts, torn batches, restarts, a destroyed disk and ledgers that decide either way.
+`cargo xtask model --only "Rule 4"` runs the shipped rules with fetches, cuts, torn batches, restarts, a destroyed disk and ledgers that decide either way. One entry through three epochs holds in all 1,816,341 states. The search of two entries through two epochs had found nothing when it was stopped after a quarter of an hour of CPU, and is not in the suite.
 Its tests break seven parts of the rule in turn, and each is caught. Four `rule-4-*` scenarios with `pledge` in their names stage the same on the real log, and `answer-takes-one-round-trip` keeps the gain.
 
 ## Options that were only reasoned about
@@ -60,7 +60,7 @@ Its tests break seven parts of the rule in turn, and each is caught. Four `rule-
 
 - We expected a witness to gain as much as a replica. But a lone replica has nobody to match with, so it already recorded in the very next slot, and its pledge saves only that slot.
 - A first scenario demanded one round trip of a new cluster's first answers, and they took one and a half. A ledger's first entry sets its scope, which cannot be undone, so it is applied only after its commit. The same holds for any entry of a replica with a backlog.
-- The simulator compared the replicas' states once the last answer was out. A record now follows that answer, and one seed caught a ledger in the middle of it. The comparison waits until no ledger is within an entry.
+- The simulator compared the replicas' states once the last answer was out. A record now follows that answer, and two of about 1,800 fresh seeds caught a ledger in the middle of it. The comparison waits until no ledger is within an entry.
 
 ## What reads only up to records
 

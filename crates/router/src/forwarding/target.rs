@@ -115,7 +115,7 @@ impl Target {
         self.session.as_ref()?.delay()
     }
 
-    /// The whole milliseconds that its answer takes without any queue: the way there and back, and two commits (Rule 4).
+    /// The whole milliseconds that its answer takes without any queue: the way there and back, and up to two commits (Rule 4).
     pub fn least_latency(&self) -> Duration {
         let round_trip = (self.delay().unwrap_or_default() * 2).min(protocol::Timing::LONGEST_ROUND_TRIP);
         Duration::from_millis(round_trip.as_millis() as u64 + 2 * u64::from(self.view.commit_millis))
