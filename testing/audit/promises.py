@@ -15,8 +15,10 @@ from upkeep_promises import UPKEEP_CHECKS
 CLOCK_ERROR = 2 * MILLISECOND
 # How late an expiry may be, except after an outage, by docs/concepts/guarantees.md.
 LEDGER_LAG = 5 * SECOND
-# A shard that decides nothing for this long is not serving.
-SILENCE = SECOND
+# A shard that decides nothing for the usual `crash_after` is not serving. After a second it is in an outage.
+HITCH, OUTAGE = 50 * MILLISECOND, SECOND
+# Replicas rejoin after an outage, by changes of epoch that are too short to be seen.
+UNSEEN_HITCHES = 250 * MILLISECOND
 GATEWAY_KINDS = {AUTHORIZE, REDUCE_HOLD, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"
 
@@ -136,16 +138,20 @@ def gaps_in_ledger_time(record, shard):
     That is the length of an outage which half of its machines shared, until it has served for half as long.
     """
     downtimes = [each for each in record.downtimes if each.shard == shard]
-    answers = sorted(each.answered for each in decided(record) if each.shard() == shard) if downtimes else []
-    start = gap = served = 0
-    for before, after in pairwise(answers):
-        if after - before < SILENCE:
-            served += after - before
-        elif any(before < each.end and each.start < after for each in downtimes):
+    answers = sorted((each.answered, each.sent) for each in decided(record) if each.shard() == shard) if downtimes else []
+    start = gap = served = last_sent = 0
+    for (before, sent), (after, _) in pairwise(answers):
+        # A recorder can read an answer late, so only the sending shows that the shard still served.
+        last_sent = max(last_sent, sent)
+        if after - before >= OUTAGE and any(last_sent < each.end and each.start < after for each in downtimes):
             if gap:
-                yield start, before, gap
-            start, gap, served = before, gap + after - before, served if gap else 0
-        if gap and (served > gap // 2 or after == answers[-1]):
+                yield start, last_sent, gap
+            start, gap, served = last_sent, gap + after - last_sent, served if gap else 0
+        elif after - before < HITCH:
+            served += after - before
+        elif gap:
+            gap += after - before
+        if gap and (served > gap // 2 + UNSEEN_HITCHES or after == answers[-1][0]):
             yield start, after, gap
             gap = 0
 

@@ -26,6 +26,7 @@ import api_scenarios  # noqa: F401
 import api_tamper
 import feed_scenarios  # noqa: F401
 import flood_scenarios  # noqa: F401
+import last_answer_scenarios  # noqa: F401
 import process_scenarios  # noqa: F401
 import purchase_scenarios  # noqa: F401
 import purchase_tamper

@@ -17,7 +17,7 @@ def late_expiries(record, payment):
     placed = Attempt(hold, payment.node, start, start, OK, (slot, 0), OPENING_BALANCE - 10, None)
 
     def serving(seconds, *downtimes):
-        times = range(start + 20 * SECOND, start + (20 + seconds) * SECOND, SECOND // 2)
+        times = range(start + 20 * SECOND, start + (20 + seconds) * SECOND, 5 * MILLISECOND)
         reads = [placed._replace(request=Request(READ, 1), sent=at, answered=at, position=(slot + at - start, 0)) for at in times]
         return replace(record, attempts=[placed, *reads], downtimes=list(downtimes))
 
