@@ -26,6 +26,13 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     let mut check = python.command()?;
     check.arg(root().join("testing/installed/check"));
     if args.from_git {
+        // Pip asks for a partial clone, and git 2.47 then starts fetches from a shallow repository without end.
+        let is_shallow =
+            output(Command::new("git").current_dir(root()).args(["rev-parse", "--is-shallow-repository"]))?;
+        ensure!(
+            is_shallow == "false",
+            "pip cannot install from a shallow clone; run `git fetch --unshallow` first"
+        );
         return finish(check.arg("--git").arg(format!("file://{}", root().display())));
     }
     let production = build_program(&folder.join("production"), &["--no-default-features"])?;
