@@ -33,4 +33,4 @@ In those tests the rate settles above 80% of what a model of the host can spare.
 
 ## What is left
 
-The joiner loads the checkpoint only once all of it is on its disk. Loading parts as they arrive would hide that time. On a link that cannot carry a checkpoint in a minute, the operator must still set a rate.
+The joiner now [loads parts as they arrive](load-while-copying.md). On a link that cannot carry a checkpoint in a minute, the operator must still set a rate.
