@@ -20,7 +20,7 @@ A copied part is no longer read back before the replica serves. The scrub finds 
 
 ## What each change gains
 
-These are single runs of the development build of ea92c3f8, with [switches](../data/rejoin-and-faults/experiment.patch), on a shared machine with a load of about 120 on 32 cores and one disk. Nothing was refused, and every check was clean.
+These are single runs of a development build of this change on top of 562976be, with [switches](../data/rejoin-and-faults/experiment.patch), on a shared machine with a load of about 120 on 32 cores and one disk. Nothing was refused, and every check was clean.
 [The raw lines](../data/rejoin-and-faults/rejoins.txt) lack the two runs that are marked *earlier*.
 
     clockwork bench --scenario wipe --shards 1 --accounts 2M --profile-bytes 750 --rate 100k --gateways 50 --warm-seconds 2 --seconds 3 --history-share 0.002 \
@@ -49,5 +49,5 @@ The run without the lock alone had a p99 of 151 ms over its whole length, outsid
 
 ## A wrong guess, and what is left
 
-We expected loading to hide wholly behind the copy. But the copy slowed from 4.8 s to 6, about the time that loading alone had taken on this machine. A part waits for the loader, so the loader or the first touch of memory is probably the limit now.
-At 225 MB/s a shard of 8.75 GB would still take 39 s. A release build on a quiet machine loaded over 500 MB/s even with the lock, so the full size must be run before anything else is tuned.
+We expected loading to hide wholly behind the copy. But the copy slowed from 4.8 s to 6, and loading alone had taken 4 to 6 s on this machine. A part waits for the loader, so the loader or the first touch of memory is probably the limit now.
+At 225 MB/s a shard of 8.75 GB would still take 39 s. A release build on a quiet machine loaded 430 to 560 MB/s even with the lock, so the full size must be run before anything else is tuned.
