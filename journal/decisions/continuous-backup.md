@@ -109,7 +109,7 @@ At the peak a checkpoint has several GB, and the default 64 MiB/s may not copy i
 `power/cuts_of_the_follower_lose_nothing.py` cuts the follower's power at 18 points, and found [one bug](../bugs/killed-first-follower-cannot-start-again.md). We also expected a successor to announce a segment whose name its killed forerunner had never synced.
 That cannot happen: each file is renamed out of the place's root, which is synced with `progress`. The sync that we had written for it was removed.
 
-The decisions are in the deterministic crate `volumes`. The main simulator feeds them the entries that its backup is given, with real records, epochs and splits, and checks each moment that they offer. It passed 120 seeds, of which 33 offered moments.
+The decisions are in the deterministic crate `volumes`. The main simulator feeds them the entries that its backup is given, with real records, epochs and splits, and checks each moment that they offer. It passed 120 seeds, of which 33 offered moments, and 251 more that have a backup.
 It has no accepted losses while a backup runs, so the smaller simulation stays.
 
 `continuous/simulation.rs` runs the decisions against splits, losses, overwritten logs and kills with writes on their way. It passed 600 seeds, with `CLOCKWORK_BACKUP_SEEDS=600 cargo test -p clockwork-admin every_offered`.

@@ -17,4 +17,4 @@ There was only a build from source, and eight lines of `install` for each host. 
 | | **By the command itself.** | CI only packs a stand-in for the programs, and checks the units' paths. |
 
 The one run so far set `opt-level = 1` and no LTO, as the machine was busy. It used `dpkg --root`, so systemd has not started the installed units, and the wheel was loaded only under glibc 2.36.
-From a git URL, cargo installed the program, whose demo was not seen to pass. Pip's part was not finished: the source was a shallow clone, from which git started thousands of nested fetches. The command now refuses such a clone.
+From a git URL, cargo installed the program, which ran the demo. Pip's part was not finished: the source was a shallow clone, from which git started thousands of nested fetches. The command now refuses such a clone.
