@@ -4,8 +4,8 @@ import asyncio
 
 import feed
 from cluster import until
-from process_scenarios import SHARED
-from record import HOT_ACCOUNTS, now
+from process_scenarios import SHARED, strike
+from record import HOT_ACCOUNTS, Backup, now
 from restores import ask_all
 from scenarios import replica, scenario
 from spare_scenarios import SPARES
@@ -57,3 +57,42 @@ async def last_answers_outlive_faults(trial: Trial) -> None:
         await look(trial, *["2x1"] * (turn == 9))
         trial.start(*victims)
     probe.sender = asyncio.create_task(probe.send_for_ever())
+
+
+@scenario("2x2", extras=SHARED, spares=1, **SPARES, log_bytes="64MiB")
+async def last_answers_reach_the_continuous_backup(trial: Trial) -> None:
+    """Two moments are restored: one amid the faults, and that of the last answer before every process was killed."""
+    cluster, record, place = trial.cluster, trial.record, trial.cluster.folder / "continuous"
+    everybody = ["arbiter", *trial.machines()]
+
+    def last_slot() -> int:
+        return max(each.position[0] for each in record.attempts if each.is_decided())
+
+    async def cut(slot: int) -> None:
+        backup = Backup(f"cut-{slot}", 0, slot)
+
+        async def is_cut() -> bool:
+            return await trial.upkeep.order(f"backup --cut {place} --at-slot {slot} --to {cluster.folder / backup.label}")
+
+        await until(f"the follower has slot {slot}", is_cut)
+        trial.upkeep.wanted_restores.append((backup, ["2x1"]))
+
+    async def has_begun() -> bool:
+        return (await cluster.try_to(f"backup --verify {place}")).returncode == 0
+
+    follower = cluster.launch("follower", f"backup --to {place} --follow")
+    await until("the backup has a moment", has_begun)
+    await strike(trial, 5)
+    amid = last_slot()
+    follower.kill()
+    cluster.launch("follower", f"backup --to {place} --follow")
+    await strike(trial, 4)
+    await trial.expect_everybody()
+    await trial.background.finish(record)
+    trial.probe.sender.cancel()
+    await pay(trial, "r0s0")
+    await trial.kill(*everybody)
+    trial.start(*everybody)
+    await cut(last_slot())
+    await cut(amid)
+    trial.probe.sender = asyncio.create_task(trial.probe.send_for_ever())

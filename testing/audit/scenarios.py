@@ -173,6 +173,29 @@ async def source_dies_as_a_copy_ends(trial):
     await trial.lean_on("r1s0")
 
 
+@scenario("3x1", "3x2", extras="cards", copy_bytes_per_s="1MiB", log_bytes="64MiB", checkpoint_every="1MiB", **PATIENT)
+async def copies_are_interrupted(trial):
+    """A joiner loads parts as they come. Its copy is cut short by its own death, a source's, a pause, or a source's bad parts."""
+    cluster, joiners = trial.cluster, replica(trial, 2)
+    for fault in ["joiner", "source", "pause", "damage"]:
+        await trial.expect_everybody()
+        await trial.destroy(*joiners)
+        await trial.expect_service()
+        trial.start(*joiners)
+        for turn in range(3):
+            await sleep(trial.random.uniform(0.3, 1))
+            sources = replica(trial, turn % 2)
+            if fault == "pause":
+                await trial.pause(1, *sources)
+            elif fault != "damage" or turn == 0:
+                victims = joiners if fault == "joiner" else sources
+                await trial.kill(*victims)
+                for node in victims if fault == "damage" else []:
+                    cluster.damage_disk(node, "parts/*")
+                trial.start(*victims)
+        await trial.lean_on(*joiners)
+
+
 @scenario("2x1", "3x1", "2x2", **PATIENT)
 async def frozen_replica_wakes_alone(trial):
     frozen = replica(trial, 0)

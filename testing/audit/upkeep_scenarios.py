@@ -163,7 +163,7 @@ async def upkeep_backup_beside_a_stale_replica(trial):
     await trial.fault("clear")
 
 
-@scenario("2x2", extras=UPKEEP, retry_window_millis=4_000, id_memory="6MiB", **PATIENT)
+@scenario("2x2", extras=UPKEEP, retry_window_millis=4_000, id_memory="4MiB", **PATIENT)
 async def upkeep_backup_after_forgetting(trial):
     """Shards with horizons of their own are merged, and then split."""
     await scenarios.wait_for_forgetting(trial)
