@@ -204,6 +204,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [ranking-paths](decisions/ranking-paths.md) | How should a node choose a witness or a source when some paths are bad? |
 | [check-of-time](runs/check-of-time.md) | An independent test of slots and the calendar |
 | [peak-after-the-rules-of-0.5](runs/peak-after-the-rules-of-0.5.md) | What did the new rules of time and money cost at the peak? |
+| [peak-with-the-faster-path](runs/peak-with-the-faster-path.md) | What do pledges, shared processes, runs and the cheap steps gain together? |
 | [check-of-the-continuous-backup](runs/check-of-the-continuous-backup.md) | An independent test of the continuous backup and of the migration |
 | [check-of-joined-files-and-restores](runs/check-of-joined-files-and-restores.md) | An independent test of joined files, of restores in any order, and of the archive's columns |
 | [check-after-the-last-fixes](runs/check-after-the-last-fixes.md) | The check after the last fixes |

@@ -35,10 +35,15 @@ At most 0.6 s were stolen in any run, and every check was clean.
 | --- | --- |
 | `SCHED_IDLE` | It took a third off p99, but the archive fell behind by about 0.4 s in each second. Nodes refuse payments once the feed is full, so this trades a delay for a stop. |
 | Small direct writes, paced by the clock | We expected the syncs to wait less. They waited more, and the archiver fell behind as well. The checkpoints had shown the same: writes that are spread evenly meet more syncs. |
-| A long time slice, so that any other thread that wakes goes first | It should give the first option's gain without starving the archiver. It is in [long-slices.patch](../data/archiver-beside-the-peak/long-slices.patch). |
+| A long time slice, so that any other thread that wakes goes first | It should have given the first option's gain without starving the archiver, and gained nothing: p99 was 33, 26 and 39 ms against 38, 25 and 33. It is in [long-slices.patch](../data/archiver-beside-the-peak/long-slices.patch). |
 | **Less work for each change** | See below. |
 
 ## The encoder
 
 Three quarters of the archiver's time went to encoding Parquet. It copied each group of 131,072 changes, which allocated once for each, and then passed over those 23 MB once for each of 27 columns. Seven columns each decoded the annotations again.
 Decoding took 12% of the archiver's samples, and copying 10%. It now fetches 1,024 changes at a time, decodes each once, and encodes all columns while they are in the cache. The files have the same columns and pages.
+
+The archiver then took 4.0 to 4.4 cores in five runs of six, and 5.2 in one from which 2.9 s were stolen, against 5.4 to 5.6 before. Those runs were of ca4d44b8, with the archive in memory and [the faster path](../runs/peak-with-the-faster-path.md).
+Payments had a p50 of 6.5 to 9.0 ms and a p99 of 25 to 39, against 5.4 and 10 without an archiver. So its effect on p99 has hardly shrunk.
+
+As a longer slice changed nothing, waiting for a core is probably not the cause. We now suspect that the bursts slow the ledger's threads through the cores and caches that they share, but have not looked at the stages during such a run. That, and fewer encoders, are next.
