@@ -214,7 +214,8 @@ async def spares_are_lost_wiped_or_rolled_back(trial):
         await trial.expect_everybody()
 
 
-@with_f_spares("2x1", **SPARES, **PATIENT)
+# A larger log takes longer than `crash_after` to copy, and its copy is then from an earlier epoch.
+@with_f_spares("2x1", **{**SPARES, "witness_bytes": "64MiB"}, **PATIENT)
 async def spares_return_with_an_old_log(trial):
     """The witness's disk goes back within the epoch, while the survivor is down."""
     await trial.expect_everybody()
