@@ -108,7 +108,8 @@ impl Replica {
     /// Takes note that its results are checked up to `slot`.
     ///
     /// A restart mends what bad memory has done, unless that is in the feed's files or a checkpoint. So those wait for the check
-    /// too, but not if it may never come: if the log needs their space first, stands still, or `is_given_up`.
+    /// too, but not if it may never come: if the log needs their space first, stands still, or `is_given_up`. They wait all the same
+    /// while the log says otherwise, since nothing would be held to that once a checkpoint had passed it.
     pub fn note_checked(&mut self, cx: &Context, slot: Slot, is_given_up: bool) {
         let applied = self.ledger.applied().slot;
         if slot.min(applied) > self.checked || self.checked == applied {
@@ -117,7 +118,17 @@ impl Replica {
         let cannot_wait = is_given_up
             || self.log.is_out_of_space()
             || (self.checkpoints.is_under_way() && cx.since(self.checked_at) > cx.timing.hung);
-        self.storable = self.storable.max(if cannot_wait { applied } else { self.checked });
+        let may_store = cannot_wait && !self.is_contradicted(cx);
+        self.storable = self.storable.max(if may_store { applied } else { self.checked });
+    }
+
+    /// Whether a pledge, or a record that it has yet to come to, differs from its results.
+    fn is_contradicted(&self, cx: &Context) -> bool {
+        let (log, trusted) = (&self.log, cx.config.tuning.trust_replay_through);
+        self.ledger.here().is_none_or(|ledger| {
+            ledger.differs_with(log.tail().iter().flat_map(|entry| entry.recorded())) > trusted
+                || ledger.differs_with(log.file.pledges_after(Slot(0))) > trusted
+        })
     }
 
     pub fn has_more_to_apply(&self) -> bool {
