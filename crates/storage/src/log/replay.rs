@@ -71,6 +71,12 @@ impl Replay {
     ) -> Result<(Log, VecDeque<Entry>), ReadError> {
         let end =
             self.queued.iter().try_fold(self.committed, |previous, entry| check_follows(entry, previous))?;
+        if self.pledges.last() > end.slot {
+            return Err(ReadError::Damage(format!(
+                "the log has a pledge beyond its end at slot {}",
+                end.slot
+            )));
+        }
         self.pledges.write();
         let log = Log::resume(ring, self.index, live, end, self.committed.slot);
         Ok((Log { pledges: self.pledges, ..log }, self.queued))
