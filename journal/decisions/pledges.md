@@ -59,6 +59,7 @@ Its tests break seven parts of the rule in turn, and each is caught. Four `rule-
 ## Wrong guesses
 
 - We expected a witness to gain as much as a replica. But a lone replica has nobody to match with, so it already recorded in the very next slot, and its pledge saves only that slot.
+- We took it that only an open epoch need judge pledges. But a replica that waits for one [stored its faulty replay meanwhile](../bugs/replay-outlives-its-pledge.md).
 - A first scenario demanded one round trip of a new cluster's first answers, and they took one and a half. A ledger's first entry sets its scope, which cannot be undone, so it is applied only after its commit. The same holds for any entry of a replica with a backlog.
 - The simulator compared the replicas' states once the last answer was out. A record now follows that answer, and two of about 1,800 fresh seeds caught a ledger in the middle of it. The comparison waits until no ledger is within an entry.
 
@@ -69,4 +70,4 @@ The feed, checkpoints and backups do, as before, and so trail an answer by a com
 ## What is left
 
 - A replica whose pledge is wrong stops alone if no other member has a pledge to set against it. That takes bad memory and a crash at once. It joins once another has recorded the entry, or on the operator's word.
-- Entries that come from a witness's saved files, or that a displaced replica fetches for the feed, come without pledges. `inspect` holds its replay only to records. Each matters only if no epoch has recorded those entries since.
+- Entries that come from a witness's saved files, or that a displaced replica fetches for the feed, come without pledges. [`inspect` holds its replay only to records](../bugs/inspect-is-not-held-to-pledges.md). Each matters only if no epoch has recorded those entries since.
