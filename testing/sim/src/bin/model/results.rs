@@ -183,7 +183,8 @@ impl State {
 }
 
 impl Results {
-    pub const SUITE: [Self; 1] = [Self { commands: 1, epochs: 3, mutant: None }];
+    pub const SUITE: [Self; 2] =
+        [Self { commands: 1, epochs: 3, mutant: None }, Self { commands: 2, epochs: 2, mutant: None }];
 
     fn is(&self, mutant: Mutant) -> bool {
         self.mutant == Some(mutant)
