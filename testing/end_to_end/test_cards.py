@@ -141,7 +141,10 @@ def test_accounts_and_their_cards_are_imported_and_wrong_lines_are_named_without
     said = cluster.run("import accounts.csv --bookmark other", check=False).stdout
     assert ":2: the account exists already, with another currency" in said and ":3: the currency must be" in said
 
-    rows = [f"{first},2000000001", f"{second},2000000002", f"{stray},2000000003", f"{stray},{stray}", f"{stray} 1"]
+    rows = [f"{first},2000000001", f"{second},2000000002", f"{stray},2000000003", f"{stray},{stray}", f"{stray} 1x,1"]
+    (cluster.folder / "cards.csv").write_text("\n".join(["card,account", *rows, f"{stray} 1", ""]))
+    ran = cluster.run(f"card import cards.csv {KEY} --skip-errors", check=False)
+    assert (ran.returncode, "line 7 has 1 fields" in ran.stdout + ran.stderr, stray in ran.stdout + ran.stderr) == (1, True, False)
     (cluster.folder / "cards.csv").write_text("\n".join(["card,account", *rows, ""]))
     for options, code, counts in ("", 1, "0 linked"), ("--skip-errors --dry-run", 0, "2 still to link"), ("--skip-errors", 0, "2 linked"):
         ran = cluster.run(f"card import cards.csv {KEY} {options}", check=False)
@@ -383,12 +386,15 @@ def test_no_card_number_is_in_any_log_checkpoint_backup_feed_or_archive(tmp_path
         post(curl, "card-lookups", {"number": stranger})
         cluster.request(f"card block {KEY}", input=number)
         # The file is gone before the search, but its report and all that the command has printed are not.
-        (file := tmp_path / "day.csv").write_text(
-            "card,amount,currency,life_cycle,step,reference\n"
-            + "".join(f"{start},978,{life_cycle()},P01,A\n" for start in (f"{number},5", f"{stranger},5", f"5,{number},"))
-        )
-        cleared = cluster.start(f"clear day.csv {KEY} --archive archive --skip-errors", "trace")
-        assert cleared.process.wait() == 1 and "1 posted" in cleared.output.read_text()
+        for wrong, said in (f"5,{number},", "line 4 has 7 fields"), (f"5x,{number}", "1 posted"):
+            (file := tmp_path / "day.csv").write_text(
+                "card,amount,currency,life_cycle,step,reference\n"
+                + "".join(f"{start},978,{life_cycle()},P01,A\n" for start in (f"{number},5", f"{stranger},5", wrong))
+            )
+            cleared = cluster.start(f"clear day.csv {KEY} --archive archive --skip-errors", "trace")
+            assert cleared.process.wait() == 1
+            output = cleared.output.read_text()
+            assert said in output and number not in output
         file.unlink()
         filler = [{"kind": "credit", "account": account, "amount": 1, "id": new_key()} for _ in range(3_000)]
         for start in range(0, len(filler), 1_000):
