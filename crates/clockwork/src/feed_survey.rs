@@ -1,6 +1,8 @@
 //! Asking every node how much of the feed it has, and judging the answers.
 
 use std::collections::BTreeMap;
+use std::thread;
+use std::time::Duration;
 
 use client::feed::{Ranges, Reach, Refusal, Sources};
 use config::Cluster;
@@ -10,6 +12,9 @@ use crate::survey::survey;
 
 /// Every node that is scrubbed goes on serving, so its disk reads at only this part of a joiner's rate.
 const PART_OF_COPY_RATE: u64 = 4;
+/// No replica serves for some milliseconds in each change of epoch, which is no fault of its feed.
+const MOST_LOOKS: usize = 4;
+const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
 
 /// What each replica says of its feed.
 pub struct FeedSurvey {
@@ -37,6 +42,13 @@ impl FeedSurvey {
 
     fn ask(sources: &Sources) -> Self {
         let mut reaches = sources.reaches();
+        for _ in 1..MOST_LOOKS {
+            if !reaches.iter().any(|(_, _, reach)| matches!(reach, Err(Refusal::NotServing))) {
+                break;
+            }
+            thread::sleep(BETWEEN_LOOKS);
+            reaches = sources.reaches();
+        }
         reaches.sort_by_key(|(_, node, _)| *node);
         let shards: BTreeMap<_, _> = reaches.iter().map(|&(shard, node, _)| (node, shard)).collect();
         let answered =
