@@ -52,7 +52,7 @@ The comparison's script was not kept. A few more runs of the audit were cut shor
 
 ## The changed checks
 
-The audit's [five wrong complaints](check-after-the-last-fixes.md#what-failed) are gone. Ledger time is kept for each shard. It may lag by G only after an outage in which the scenario had half of that shard's machines away, and until the shard has served for G/2 and 0.25 s.
+The audit's [five wrong complaints](check-after-the-last-fixes.md#what-failed) are gone. Ledger time is kept for each shard. It may lag by G only after an outage in which the scenario had half of that shard's machines away, and until the shard has served for G/2. These runs allowed 0.25 s more, and counted later silences of 50 ms as outage. [A second reader](check-of-pledges.md) found that looser than the promise, so both allowances are gone, and the audit has not run since.
 That quarter of a second is for changes of epoch that are too short to see, and is looser than the promise. IDs from the future are admitted only during a declared leap. New forgeries show that each of these can fail, and replace the two about a slot's date.
 The tester made these changes, and nobody else has read them yet.
 

@@ -15,10 +15,8 @@ from upkeep_promises import UPKEEP_CHECKS
 CLOCK_ERROR = 2 * MILLISECOND
 # How late an expiry may be, except after an outage, by docs/concepts/guarantees.md.
 LEDGER_LAG = 5 * SECOND
-# A shard that decides nothing for the usual `crash_after` is not serving. After a second it is in an outage.
-HITCH, OUTAGE = 50 * MILLISECOND, SECOND
-# Replicas rejoin after an outage, by changes of epoch that are too short to be seen.
-UNSEEN_HITCHES = 250 * MILLISECOND
+# A shard that decides nothing for this long is not serving.
+OUTAGE = SECOND
 GATEWAY_KINDS = {AUTHORIZE, REDUCE_HOLD, *range(READ, READ_SUMMARY + 1)}
 MEMORIES = "approved", "reversed"
 
@@ -149,11 +147,9 @@ def gaps_in_ledger_time(record, shard):
                 yield start, last_sent, gap
             # A survivor serves on for some seconds after the others have gone.
             start, gap, served = last_sent, gap + after - min(last_sent, *starts), served if gap else 0
-        elif after - before < HITCH:
+        elif after - before < OUTAGE:
             served += after - before
-        elif gap:
-            gap += after - before
-        if gap and (served > gap // 2 + UNSEEN_HITCHES or after == answers[-1][0]):
+        if gap and (served > gap // 2 or after == answers[-1][0]):
             yield start, after, gap
             gap = 0
 
