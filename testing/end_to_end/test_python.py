@@ -120,6 +120,17 @@ def test_controls_are_set_shown_and_removed(client, card):
     assert gist(client.authorize(card, new_id(), 10_250)) == ("ok", -500, None)
 
 
+def test_a_transfer_is_returned_until_its_payee_exists(client, card):
+    payee, transfer = card + 10**17, new_id()
+    assert gist(client.transfer(card, new_id(), 300, to=payee)) == ("unknown_payee", 10_000, None)
+    assert client.open(payee, new_id(), 0)
+    assert client.transfer(card, transfer, 300, to=payee) == client.transfer(card, transfer, 300, to=payee)
+    assert [client.balance(account).balance for account in (card, payee)] == [9_700, 300]
+    for wrong in (card, -1):
+        with pytest.raises(ValueError, match="^`?to"):
+            client.transfer(card, new_id(), 1, to=wrong)
+
+
 def test_a_tip_becomes_arrears_which_a_cleared_refund_repays(client, card):
     hold, refund, euros = new_id(), new_id(), client.with_annotations(currency=978, merchant="CAFE")
     assert client.set_currency(card, new_id(), 978)

@@ -55,6 +55,8 @@ impl View<'_> {
             records[index].push(change);
         }
         for record in &mut records {
+            // A transfer's ID is its payer's, and the payee may use the same for a request of its own.
+            record.retain(|change: &Change| change.kind != types::Kind::DELIVER);
             // The index and a run with an earlier format's changes may both have it. Only the index has a reversal's hold.
             record.sort_by_key(|change: &Change| (change.position, change.hold.is_none()));
             record.dedup_by_key(|change| change.position);

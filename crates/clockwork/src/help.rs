@@ -14,6 +14,7 @@ const GROUPS: &[(&str, &[&str])] = &[
             "post",
             "refund",
             "credit",
+            "transfer",
             "reverse",
             "balance",
             "profile",
@@ -48,7 +49,17 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("For operators: after a disaster", &["inspect", "restore", "recover"]),
     (
         "For testers (not in a production build)",
-        &["load", "merge", "check", "fault", "chaos", "bench", "bench-edge", "bench-scale"],
+        &[
+            "load",
+            "merge",
+            "check",
+            "fault",
+            "chaos",
+            "bench",
+            "bench-edge",
+            "bench-scale",
+            "bench-transfers",
+        ],
     ),
 ];
 
