@@ -32,6 +32,7 @@ mod io;
 mod membership;
 mod node;
 mod ordering;
+mod quiet_pace;
 mod recovery;
 mod status;
 mod timing;

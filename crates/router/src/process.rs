@@ -263,6 +263,7 @@ impl Process {
         };
         self.forwarder.submit_to(now, replica);
         if replica.is_tick_due(now) {
+            replica.set_neighbours(self.neighbours.count());
             replica.set_other_clocks(self.forwarder.slot_clocks());
         }
         let replicas_deadline = replica.advance(now, has_time);

@@ -8,6 +8,7 @@ use types::planted::Bug;
 use types::{Configuration, Moment, ReplicaSet, Version};
 
 use super::Node;
+use crate::quiet_pace::QuietPace;
 use crate::transport::datagram::{Report, Standing};
 use crate::witness_pace::pace_for;
 
@@ -47,6 +48,8 @@ pub(super) struct Calls {
     others: Option<Workload>,
     /// The pace at which that process keeps up, while this witness is awake.
     pace: u8,
+    /// The same for a replica.
+    quiet: QuietPace,
     /// Since when it has been called.
     called_at: Option<Moment>,
     answered_at: Option<Moment>,
@@ -67,6 +70,18 @@ impl Node {
             && self.report.version >= Version::RELEASE_0_5
             && !Bug::UnpacedWitnesses.is_planted();
         self.peers.own_pace = if is_paced { self.calls.pace } else { 0 };
+    }
+
+    /// Tells a replica how many other nodes its process has.
+    pub fn set_neighbours(&mut self, count: usize) {
+        self.calls.quiet.neighbours = count;
+    }
+
+    /// Once a slot: has a replica ask for a pace while its shard is whole and quiet.
+    pub(super) fn ask_for_quiet_pace(&mut self) {
+        let pace = self.calls.quiet.review(&self.cx);
+        let is_paced = self.report.standing == Standing::Open && self.report.version >= Version::RELEASE_0_5;
+        self.peers.own_pace = if is_paced { pace } else { 0 };
     }
 
     fn workload(&self) -> Workload {

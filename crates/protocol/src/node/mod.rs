@@ -490,6 +490,7 @@ impl Node {
             return;
         }
         self.is_tending_due = true;
+        self.ask_for_quiet_pace();
         let may_close = self.report.standing == Standing::Open
             && !self.has_diverged
             && self.may_close_by(now, time)
@@ -524,9 +525,10 @@ impl Node {
             ) {
                 self.timekeeper.note_frame();
             }
-            // A witness cannot log another sequencer's commands until it hears that this one has closed their slot.
+            // A paced member cannot log another sequencer's commands until it hears that this one has closed their slot.
             if open.last_beat(&self.cx) != beat {
-                self.paths.due = self.paths.due | (configuration.member_set().witnesses() & self.cx.known());
+                self.paths.due =
+                    self.paths.due | (configuration.member_set().without(self.cx.me()) & self.cx.known());
             }
         }
         self.source.tick(&mut self.cx, replica, configuration, &self.peers);
