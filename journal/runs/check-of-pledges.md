@@ -2,7 +2,7 @@
 
 Date: 2027-01-10. This is an independent test of [pledges](../decisions/pledges.md). It read the code before that entry, and ran real processes of a debug build of 37f9b1d7 on one busy machine. No later fix was run.
 
-**A faulty replay can outlive its pledge, and then give wrong money.** `inspect --accounts` is not held to pledges either. Without faulty memory, no answer was lost or changed. The model of Rule 4 has smaller bounds than before.
+**[A faulty replay could outlive its pledge](../bugs/replay-outlives-its-pledge.md), and then give wrong money.** [`inspect --accounts` is not held to pledges](../bugs/inspect-is-not-held-to-pledges.md) either. Without faulty memory, no answer was lost or changed. No search of Rule 4's model with two entries has finished since pledges.
 
 ## Replays on faulty memory
 
@@ -56,3 +56,17 @@ A forged retry and a forged balance in the feed were noticed. We did not stage a
 | The outside audit (ca4d44b8) | It drops the date of a slot and one ledger time for all shards, as the documents have. Its new allowances have forgeries. |
 | **The outside audit's late holds** (c82c5999, 0478abb3) | **Looser than the guarantee.** It adds 250 ms to half of an outage, counts later silences of 50 ms as outage, and dates an outage from when the machines went, even if a survivor served on. |
 | The audit's `id_memory` of 4 MiB instead of 6 (3adb32b3) | It changes the stage so that IDs are forgotten, and no check. |
+
+## Changes after these findings
+
+These were read, and not run.
+
+| Change | Verdict |
+| --- | --- |
+| The fix (5ae3392d) | It covers all three ways to store unchecked results, and records in the tail too. A sound replica whose own pledge is wrong, and whose log is out of space, may now be unable to make room for the record. No test stages that. |
+| The model's suite (ef2e2e68) | It has two entries again, but nobody has seen that search end. |
+| The audit's late holds (a4f4b141) | The 250 ms and the short silences are gone. An outage is still dated from when the machines went. |
+| Two `rolled-back-*` scenarios wait 10 ms before their crash (8f2f2aa7) | That restores their premise, that the evicted replica reaches the cut. Their checks and reverts are unchanged. No successor has the earlier timing, and we did not see how that had failed. |
+| `rule-5-short-jumps-are-no-time` (0803e681) | Its run is unchanged, and its revert has moved to a new scenario with the looser bound. That is as strict. |
+| `slow-checkpoint-throttles-alone` (d8056b9c) | Stricter: 6 s instead of 10. |
+| The audit's smaller witness (652d0428), and two tests of card numbers (256c4ba5) | As strict. The tests keep their lines, and add others. |
