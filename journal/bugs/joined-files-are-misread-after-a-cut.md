@@ -17,4 +17,7 @@ That function and `pass_title` also split a line only by the header's separator,
 Now any line with other fields than the header stops the command, which removes that kind of error from all three commands. A line above the header is judged with each separator, and a last field that has a separator and the required columns' names is a header.
 The cost is that one stray comma or a short trailer holds up a whole file until somebody mends it.
 
+A third independent test cut files at every byte and joined them in six ways, and of 1,703 dry runs only 17 harmless cuts passed. By hand it found two faults, which are fixed. A foreign part whose numbers stood to the right of the known columns was still taken for titles, so now any line above the header with two numbers is a row.
+And a sound last field such as `"Debit card, current account"` was taken for a header, as names were sought within words. It also showed what no reader can see: `awk` ends a cut line, and a part without a header can complete one. The guide says so.
+
 **Test.** `files/cut_file_is_joined_with_another.py`, `files/first_part_is_taken_for_titles.py` and `files/header_without_rows_runs_into_a_reference.py`.

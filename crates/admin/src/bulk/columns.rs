@@ -78,10 +78,11 @@ impl Header {
         &self.required_places
     }
 
-    /// Whether another line names the required columns too.
-    pub fn is_rivalled_by(&self, line: &[u8]) -> bool {
-        let line = letters(&String::from_utf8_lossy(line));
-        self.required.iter().all(|group| group.iter().any(|column| line.contains(column)))
+    /// Whether these `names` have the required columns too. The first may have run into a value before it.
+    pub fn is_rivalled_by<'a>(&self, names: impl Iterator<Item = &'a [u8]>) -> bool {
+        let names = Vec::from_iter(names.map(|name| letters(&String::from_utf8_lossy(name))));
+        let is_named = |column: &&str| names[0].ends_with(column) || names.iter().any(|name| name == column);
+        self.required.iter().all(|group| group.iter().any(is_named))
     }
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {

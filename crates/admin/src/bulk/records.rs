@@ -91,7 +91,10 @@ impl<R: Read> Records<R> {
             fields.split(&self.text);
             let used = self.header.known_places().map(|place| fields.get(place).trim_ascii());
             let used: Vec<_> = used.filter(|field| !field.is_empty()).collect();
-            used.len() >= 2 && used.iter().any(|field| field.iter().all(u8::is_ascii_digit))
+            let is_number = |field: &[u8]| !field.is_empty() && field.iter().all(u8::is_ascii_digit);
+            // Every row has two numbers, in whatever columns.
+            let numbers = fields.iter().filter(|field| is_number(field.trim_ascii())).count();
+            numbers >= 2 || used.len() >= 2 && used.iter().any(|field| is_number(field))
         };
         ensure!(
             !SEPARATORS.into_iter().any(is_row),
@@ -150,9 +153,11 @@ impl<R: Read> Records<R> {
     fn may_be_a_header(&self) -> bool {
         let required = self.header.required_places();
         let numbers = required.iter().filter(|&&place| looks_like_a_number(self.fields.get(place))).count();
-        let has_separator =
-            self.fields.get(self.fields.count - 1).iter().any(|byte| SEPARATORS.contains(byte));
-        numbers == 0 || (numbers < required.len() || has_separator) && self.header.is_rivalled_by(&self.text)
+        let last = self.fields.get(self.fields.count - 1);
+        let is_separator = |byte: &u8| SEPARATORS.contains(byte);
+        numbers == 0
+            || numbers < required.len() && self.header.is_rivalled_by(self.fields.iter())
+            || last.iter().any(is_separator) && self.header.is_rivalled_by(last.split(is_separator))
     }
 
     /// The present row, if it has no line ending and a cut may have changed it. The first pass over a file must ask.
@@ -385,6 +390,9 @@ mod tests {
             ("sep=;\nMonday's 12\" file, by account;\n;\naccount;amount\n;\n\n7;100\n ; \n", "7:7:100"),
             (",account,amount,,\n0,7,100,,\n1,8,5\n", "2:7:100 3:8:5"),
             ("account,amount,note\n7,n/a,card\nTotal,12.50,\n8,5,a; b\n", "2:7:n/a 3:Total:12.50 4:8:5"),
+            ("account,amount,note\n7,1,\"Debit card, full amount\"\n", "2:7:1"),
+            ("account,amount,brand,note\n7,1,MASTERCARD,\"PARAMOUNT, LA\"\n", "2:7:1"),
+            ("Monday, January 10, 2027\naccount,amount\n7,1\n", "3:7:1"),
             ("account,amount\n", ""),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
@@ -521,6 +529,7 @@ mod tests {
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("Name,Ort,Konto,Betrag\nAda,Bonn,7,100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("Konto;Betrag\n7;100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("account,amount,note\n8,5,Ada, Ltd\n", "line 2 has 4 fields, and the header has 3"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
