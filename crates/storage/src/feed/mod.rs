@@ -67,8 +67,8 @@ pub(crate) struct Feed<D: Disk> {
     segment_set: Mutex<SegmentSet>,
     /// Taken before that by whoever needs both.
     tip: Mutex<Option<Tip<D::File>>>,
-    /// Whether a failed write has taken the tip with it. It changes under the tip's lock.
-    has_failed: AtomicBool,
+    /// From then on there is a tip, unless a failed call has taken it along. It changes under the tip's lock.
+    has_begun: AtomicBool,
     /// Taken first of all, by whoever stores or replaces closed segments. It has the last ended epoch by whose cut the
     /// files have been checked.
     mending: Mutex<Option<Epoch>>,
@@ -93,8 +93,8 @@ impl<D: Disk> Feed<D> {
             budget: tuning.feed_bytes,
             awaits_archiver: tuning.feed_awaits_archiver,
             segment_set: Mutex::new(segment_set),
+            has_begun: AtomicBool::new(tip.is_some()),
             tip: Mutex::new(tip),
-            has_failed: AtomicBool::new(false),
             mending: Mutex::default(),
         })
     }
@@ -131,6 +131,7 @@ impl<D: Disk> Feed<D> {
         self.segment_set().vouched = Slot(0);
         self.set_aside_given_up(folder, ended)?;
         let (mut tip, end) = (self.tip.lock().unwrap(), self.segment_set().end().max(slot));
+        self.has_begun.store(true, Relaxed);
         if tip.as_ref().is_none_or(|tip| tip.segment.through < end) {
             *tip = Some(self.roll(folder, tip.take(), end, 0)?);
         }
@@ -181,12 +182,9 @@ impl<D: Disk> Feed<D> {
         add: impl FnOnce(Tip<D::File>) -> Result<Tip<D::File>, StoreError>,
     ) -> Result<Slot, StoreError> {
         let mut guard = self.tip.lock().unwrap();
-        if self.has_failed.swap(true, Relaxed) {
-            return Err(StoreError::FailedBefore);
-        }
-        let mut tip = add(guard.take().expect("recovery begins the feed"))?;
+        assert!(self.has_begun.load(Relaxed), "recovery begins the feed");
+        let mut tip = add(guard.take().ok_or(StoreError::FailedBefore)?)?;
         tip.write()?;
-        self.has_failed.store(false, Relaxed);
         self.segment_set().insert(tip.segment);
         Ok(guard.insert(tip).segment.through)
     }
@@ -213,12 +211,14 @@ impl<D: Disk> Feed<D> {
 
     /// Makes all that was appended durable.
     pub fn sync(&self, folder: &Folder<D>) -> Result<(), StoreError> {
-        match self.tip.lock().unwrap().as_mut() {
-            Some(tip) => tip.sync()?,
-            // What went with the tip was never synced, so no checkpoint may pass it.
-            None if self.has_failed.load(Relaxed) => return Err(StoreError::FailedBefore),
-            None => {}
+        let mut guard = self.tip.lock().unwrap();
+        if self.has_begun.load(Relaxed) {
+            // What went with a tip was never synced, so no checkpoint may pass it. A second sync would not say so.
+            let mut tip = guard.take().ok_or(StoreError::FailedBefore)?;
+            tip.sync()?;
+            *guard = Some(tip);
         }
+        drop(guard);
         folder.sync_directory(FEED)
     }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, Mutex};
 
 use ledger::Memory;
-use storage::{Access, Checkpoint, Disk, DiskFile, Done, Job, MemoryDisk, Store};
+use storage::{Access, Checkpoint, Disk, DiskFile, Done, Job, MemoryDisk, Store, StoreError};
 use types::feed::{Block, Call, Frontier, Reply};
 use types::{Slot, Tuning};
 use xxhash_rust::xxh3::xxh3_64;
@@ -55,6 +55,27 @@ fn blocks_that_only_the_page_cache_has_after_a_failed_sync_are_made_again() {
     disk.corrupt(OPEN_FILE, PAGE..2 * PAGE, |_| 0);
     let trouble = Trouble { cached: Some(cached), ..Trouble::of(OPEN_FILE) };
     assert_eq!(entries_on_disk(&start(Troubled(disk, Arc::new(Mutex::new(trouble))), Job::Recover)), 40);
+}
+
+#[test]
+fn after_a_failed_sync_the_feed_takes_nothing_more() {
+    for is_in_a_repair in [false, true] {
+        let (disk, _) = replica(40);
+        let trouble = Arc::new(Mutex::new(Trouble::of(OPEN_FILE)));
+        let mut rig = start(Troubled(disk.clone(), Arc::clone(&trouble)), Job::Recover);
+        trouble.lock().unwrap().fails_next_sync = true;
+        let first = if is_in_a_repair {
+            disk.corrupt(OPEN_FILE, PAGE..2 * PAGE, |_| 0);
+            ask(&rig, Call::Scrub(Slot::NEVER));
+            rig.store.run(Job::RepairFeed { gap: Slot(0), blocks: Vec::new().into() }).map(drop)
+        } else {
+            rig.checkpoint()
+        };
+        assert!(first.is_err_and(|error| !matches!(error, StoreError::FailedBefore)));
+        rig.write(10);
+        let next = rig.store.run(Job::AppendFeed(rig.state.ledger.take_trails(usize::MAX)));
+        assert!(matches!(next, Err(StoreError::FailedBefore)));
+    }
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! A disk on which the reads of one file fail or lie.
+//! A disk on which the calls for one file fail or lie.
 
 use std::io;
 use std::ops::Range;
@@ -16,11 +16,13 @@ pub struct Trouble {
     pub unreadable: Range<u64>,
     /// What the page cache shows in place of the disk's contents.
     pub cached: Option<Vec<u8>>,
+    /// Linux reports a failed write to one sync, and the next succeeds.
+    pub fails_next_sync: bool,
 }
 
 impl Trouble {
     pub fn of(file: &'static str) -> Self {
-        Self { file, errno: EIO, unreadable: 0..0, cached: None }
+        Self { file, errno: EIO, unreadable: 0..0, cached: None, fails_next_sync: false }
     }
 }
 
@@ -88,6 +90,9 @@ impl<F: DiskFile> DiskFile for Troubled<F> {
     }
 
     fn sync(&self) -> io::Result<()> {
+        if std::mem::take(&mut self.1.lock().unwrap().fails_next_sync) {
+            return Err(io::Error::from_raw_os_error(EIO));
+        }
         self.0.sync()
     }
 
