@@ -22,7 +22,7 @@ pub(crate) use late::{deliver, patiently};
 pub use observer::{Observer, Pass};
 pub(crate) use read_ahead::{CHUNKS_AHEAD, read_ahead};
 pub use records::Line;
-pub(crate) use records::{PLAIN, ROUNDED, Records};
+pub(crate) use records::{PLAIN, ROUNDED, Records, SEPARATORS};
 pub use sender::Sender;
 pub(crate) use sender::Settled;
 pub(crate) use source::Source;

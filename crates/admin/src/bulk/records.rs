@@ -13,7 +13,7 @@ use csv_core::{ReadRecordResult, ReaderBuilder, Terminator};
 use super::columns::{Columns, Header, UnusedColumns};
 use super::unended::{Unended, masked};
 
-const SEPARATORS: [u8; 4] = *b",;\t|";
+pub(crate) const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header must end within this much of the file, and be one of this many lines.
 const HEAD_BYTES: u64 = 64 << 10;
 const HEAD_LINES: usize = 32;
@@ -28,6 +28,14 @@ pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+2
 
 /// How a number must be written.
 pub const PLAIN: &str = "in the digits 0 to 9, with no point, unit or separator of thousands";
+
+/// Whatever sets its values off, a row begins with one that has a digit, and has two numbers. A title begins with a word.
+fn is_row_of_another_format(line: &[u8]) -> bool {
+    let is_in_value = |byte: &u8| byte.is_ascii_alphanumeric() || b"-./".contains(byte);
+    let mut values = line.split(|byte| !is_in_value(byte)).filter(|value| !value.is_empty()).peekable();
+    values.peek().is_some_and(|first| first.iter().any(u8::is_ascii_digit))
+        && values.filter(|value| value.iter().all(u8::is_ascii_digit)).count() >= 2
+}
 
 /// A line of the file, counted from 1 as an editor does.
 #[derive(
@@ -97,7 +105,7 @@ impl<R: Read> Records<R> {
             numbers >= 2 || used.len() >= 2 && used.iter().any(|field| is_number(field))
         };
         ensure!(
-            !SEPARATORS.into_iter().any(is_row),
+            !SEPARATORS.into_iter().any(is_row) && !is_row_of_another_format(&self.text),
             "line {} looks like a row, but is above the header on line {}; move the header to the top, or if files were joined, give each to a command of its own",
             self.line.0,
             header_line.0
@@ -529,6 +537,9 @@ mod tests {
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("7 100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("Konto:Betrag\n7:100\naccount,amount\n8,5\n", "line 2 looks like a row"),
+            ("=\"7\";=\"100\"\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("Name,Ort,Konto,Betrag\nAda,Bonn,7,100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("Konto;Betrag\n7;100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("account,amount,note\n8,5,Ada, Ltd\n", "line 2 has 4 fields, and the header has 3"),

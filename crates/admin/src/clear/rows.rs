@@ -123,7 +123,9 @@ pub enum Flaw {
     Id(&'static str),
     #[error("the step must be P01 to P99")]
     Step,
-    #[error("the reference must be up to {MOST_REFERENCE_BYTES} printable ASCII characters")]
+    #[error(
+        "the reference must be up to {MOST_REFERENCE_BYTES} printable ASCII characters, with no `,`, `;` or `|`"
+    )]
     Reference,
     #[error(
         "sent_at must be MMDDhhmmss, trace up to 6 digits and acquirer up to 11, as in fields 7, 11 and 32"
@@ -251,6 +253,10 @@ impl<R: Read> Rows<R> {
             _ => None,
         };
         let reference = self.text("reference", MOST_REFERENCE_BYTES, Flaw::Reference)?;
+        // The header of a joined file has run into it, if the line ending is missing.
+        if reference.bytes().any(|byte| crate::bulk::SEPARATORS.contains(&byte)) {
+            return Err(Flaw::Reference);
+        }
         let event = Event::new(step.ok_or(Flaw::Step)?, EventClass::Row, amount).digesting(reference);
         if event.lacks_step_or_reference() {
             return Err(Flaw::NoReference);
@@ -374,6 +380,7 @@ mod tests {
             (FULL, "1,2,978,ID,P00,74", Flaw::Step),
             (FULL, "1,2,978,ID,P01,7.4E+22", Flaw::Rounded("reference")),
             (FULL, "1,2,978,ID,P01,\"7,4E+22\"", Flaw::Rounded("reference")),
+            (FULL, "1,2,978,ID,P01,74konto;betrag", Flaw::Reference),
             (FULL, "1,2,978,ID,P01,74.0", Flaw::Decimal("reference")),
             (QUOTE, "1,2,0230120000,7,", Flaw::Quote),
             (QUOTE, "1,2,0228120000,,", Flaw::Quote),
