@@ -196,6 +196,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [continuous-backup](decisions/continuous-backup.md) | How does a backup keep up with the cluster, and restore any moment? |
 | [packages](decisions/packages.md) | What does a user install? |
 | [simulator-without-luck](decisions/simulator-without-luck.md) | The simulator's tests without luck |
+| [tests-without-luck](decisions/tests-without-luck.md) | Tests on real processes without luck |
 | [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |

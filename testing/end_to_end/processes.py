@@ -10,8 +10,6 @@ from launcher.waiting import until
 
 ROOT = Path(__file__).parents[2]
 BINARY = Path(os.environ.get("CLOCKWORK_BINARY", ROOT / "target/debug/clockwork"))
-# Every run tries the same cases, so none fails by chance. Set another number to try others.
-SEED = int(os.environ.get("CLOCKWORK_SEED", "0"))
 
 
 def eventually(what, found):

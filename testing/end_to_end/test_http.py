@@ -3,7 +3,8 @@ import sys
 from functools import partial
 
 from clients import PASSING_STATUSES, Curl, new_card_number, new_key
-from processes import SEED, Cluster, eventually
+from launcher.processes import SEED
+from processes import Cluster, eventually
 
 
 def assert_refused(answer, status, outcome, detail=""):

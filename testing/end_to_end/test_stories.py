@@ -7,7 +7,8 @@ import random
 from dataclasses import dataclass, field
 
 import pytest
-from processes import SEED, Cluster, eventually
+from launcher.processes import SEED
+from processes import Cluster, eventually
 from stories import REQUESTS, Story, purchases, refunds
 
 from clients import PASSING_CODES, Curl, Line, leaving, life_cycle, message, new_key

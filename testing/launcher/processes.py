@@ -4,6 +4,7 @@ import json
 import os
 import re
 import subprocess
+from collections import Counter
 from collections.abc import Hashable, Iterable, Mapping
 from pathlib import Path
 from typing import Any
@@ -12,6 +13,20 @@ from launcher.waiting import until
 
 # Only a test that fails waits this long.
 TIMEOUT = 90
+# Every run tries the same cases, so none fails by chance. Set another number to try others.
+SEED = int(os.environ.get("CLOCKWORK_SEED", "0"))
+clusters_made: Counter[str] = Counter()
+
+
+def with_hash_key(words: list[str], environment: Mapping[str, str] | None) -> Mapping[str, str] | None:
+    """The environment for a command. If that makes a cluster, its accounts go to the same shards in every run, and a test's next cluster differs."""
+    if words[:1] not in (["init"], ["dev"], ["demo"]):
+        return environment
+    test = os.environ.get("PYTEST_CURRENT_TEST", "")
+    clusters_made[test] += 1
+    # The last word tells a fixture's cluster from the test's own.
+    text = f"{SEED} {test.rpartition(' ')[2]} {clusters_made[test]}"
+    return {**(os.environ if environment is None else environment), "CLOCKWORK_TEST_HASH_KEY": text}
 
 
 def stat_of(pid: int) -> list[str]:
@@ -66,13 +81,16 @@ class Launcher:
 
     def launch(self, key: Hashable, words: Iterable[object], output: str, through: Iterable[str] = (), **options: Any) -> Background:
         """Runs the program behind the words `through`, with its output in a file of the folder."""
-        started = Background([*through, self.bin, *words], f"{self.dir}/{output}", **options)
+        line = [*map(str, words)]
+        environment = with_hash_key(line, options.pop("env", None))
+        started = Background([*through, self.bin, *line], f"{self.dir}/{output}", env=environment, **options)
         self.procs[key] = started.process
         return started
 
     def cli(self, *words: object, check: bool = False, timeout: float | None = 120, **options: Any) -> subprocess.CompletedProcess[str]:
-        environment: Mapping[str, str] = options.pop("env", os.environ | {"CLOCKWORK_CLUSTER": self.file})
-        ran = subprocess.run([self.bin, *map(str, words)], env=environment, capture_output=True, text=True, timeout=timeout, check=False, **options)
+        line = [*map(str, words)]
+        environment = with_hash_key(line, options.pop("env", os.environ | {"CLOCKWORK_CLUSTER": self.file}))
+        ran = subprocess.run([self.bin, *line], env=environment, capture_output=True, text=True, timeout=timeout, check=False, **options)
         if check and ran.returncode:
             raise RuntimeError(ran.stdout + ran.stderr)
         return ran

@@ -66,7 +66,7 @@ impl LocalCluster {
         // The file comes last, so whoever sees it finds a whole cluster.
         let cluster = draft.check(&path)?;
         if layout.has_configuration {
-            arbiter::initialize(&cluster, layout.hash_key)?;
+            arbiter::initialize(&cluster, layout.hash_key.unwrap_or_else(crate::new_hash_key))?;
         }
         Authority::create(&cluster.certificates.folder, cluster.id, cluster.grid)?;
         let mut local = Self::new(binary, folder, draft.write(&path)?, ports, lock);

@@ -22,7 +22,7 @@ pub struct Layout {
     /// Only for a cluster that another release's `dev` makes. It then keeps its feed for an archiver, and stops when that is full.
     #[cfg(feature = "rigs")]
     pub(crate) may_archive: bool,
-    pub(crate) hash_key: HashKey,
+    pub(crate) hash_key: Option<HashKey>,
     pub(crate) overrides: Vec<Override>,
 }
 
@@ -105,7 +105,7 @@ impl Layout {
     /// Gives the cluster this key in place of a random one, so that a test knows which shard has an account.
     #[must_use]
     pub fn hashed_with(self, hash_key: HashKey) -> Self {
-        Self { hash_key, ..self }
+        Self { hash_key: Some(hash_key), ..self }
     }
 
     /// Gives it so many voters, in place of the fewest that its replicas need. A lone one is trusted.
@@ -196,7 +196,7 @@ impl Layout {
             has_neighbours: false,
             #[cfg(feature = "rigs")]
             may_archive: true,
-            hash_key: HashKey::new(rand::random()),
+            hash_key: None,
             overrides: Vec::new(),
         }
         .set("allow_faults", true)

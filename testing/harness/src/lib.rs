@@ -11,6 +11,7 @@ pub mod bench;
 pub mod chaos;
 mod cluster;
 mod edge;
+mod hash_keys;
 mod layout;
 mod ports;
 #[cfg(feature = "rigs")]
@@ -25,6 +26,9 @@ use std::time::Duration;
 
 pub use cluster::{LocalCluster, Process};
 pub use edge::LocalEdge;
+pub use hash_keys::new_hash_key;
+#[cfg(feature = "rigs")]
+pub use hash_keys::{HASH_KEY_VARIABLE, next_cluster_number};
 pub use layout::Layout;
 pub use ports::free_voter_addresses;
 

@@ -9,7 +9,7 @@ use anyhow::{Context, bail, ensure};
 use client::CardKey;
 use config::{Address, Cluster, Draft, NodeConfig, Override};
 use tls::{Authority, DEFAULT_LIFETIME, Identity, Role};
-use types::{Epoch, Grid, HashKey, NodeSet, ShardSet};
+use types::{Epoch, Grid, NodeSet, ShardSet};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::hosts::{FIRST_PORT, Zone, addresses_on, for_voter, hosts_for_voters};
@@ -184,7 +184,7 @@ fn write_file(args: &Args) -> anyhow::Result<()> {
     create_card_key(&cluster)?;
     draft.write(path)?;
     if has_configuration {
-        arbiter::initialize(&cluster, HashKey::new(rand::random()))
+        arbiter::initialize(&cluster, harness::new_hash_key())
             .with_context(|| format!("wrote {}, but no configuration", path.display()))?;
     }
 
@@ -501,7 +501,7 @@ fn create_configuration(cluster: &Cluster) -> anyhow::Result<()> {
         }
     }
     ensure_no_node_is_past(cluster, lacking, Epoch(0))?;
-    arbiter.create_missing(cluster, HashKey::new(rand::random()))?;
+    arbiter.create_missing(cluster, harness::new_hash_key())?;
     say!("Created the configuration of cluster {}. Its nodes can now serve.", cluster.id);
     Ok(())
 }

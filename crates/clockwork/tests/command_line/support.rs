@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 use std::{env, thread};
 
 use config::{FILE_VARIABLE, IDENTITY_VARIABLE};
-use harness::Layout;
 use harness::rig::Harness;
+use harness::{HASH_KEY_VARIABLE, Layout, next_cluster_number};
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 use types::{Grid, NodeId};
@@ -71,6 +71,9 @@ pub fn command(folder: &Path, line: &str, variables: &[(&str, &str)]) -> Command
         {
             command.env_remove(name);
         }
+    }
+    if matches!(line.split_whitespace().next(), Some("init" | "dev" | "demo")) {
+        command.env(HASH_KEY_VARIABLE, format!("cluster {}", next_cluster_number()));
     }
     command.envs(variables.iter().copied());
     command

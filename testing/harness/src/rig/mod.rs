@@ -90,8 +90,9 @@ impl Harness {
     pub fn create(binary: &Path, parent: &Path, label: &str, layout: &Layout) -> Result<Self> {
         let folder = TempDir::with_prefix_in(format!("clockwork-{label}-"), parent)
             .with_context(|| format!("cannot make a folder in {}", parent.display()))?;
-        let mut harness =
-            Self::new(binary, folder.path(), LocalCluster::create(binary, folder.path(), layout)?);
+        let key = layout.hash_key.unwrap_or_else(|| hash_key(crate::next_cluster_number()));
+        let local = LocalCluster::create(binary, folder.path(), &layout.clone().hashed_with(key))?;
+        let mut harness = Self::new(binary, folder.path(), local);
         harness.temporary = Some(folder);
         Ok(harness)
     }
