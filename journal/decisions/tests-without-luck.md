@@ -10,6 +10,7 @@
 | `split_readers::the_feed_and_its_bookmarks…` | The product was wrong. | It was fixed. |
 | `power/failed_sync_of_the_feed_leaves_a_hole.py` | A whole data folder's device filled, so a scratch file could fail before the feed, or one replica well before the other. | Only the feed is on that device, and each replica's sync is held until the other's has come. That showed [a panic](../bugs/job-after-a-failed-write-of-the-feed-panics.md) in half of the runs, which is fixed. With the dropping of cached pages switched off, the script shows the old bug in three runs of three. It did so in none until it dropped those pages itself before the last read. |
 | `clearing/refused_dismissal_binds_the_other_shards.py` | It opened accounts until one of two shards was full, and the cluster's random key could fill both at once. That is inferred: CI kept no output, 46 runs did not fail, and filling both on purpose failed after as many seconds. | It opens accounts on one shard only. |
+| The scripts that flip a bit in a node's memory | On a busy machine two of them lost their stage in every run. Reading gigabytes of untouched memory took longer than a spare's recruitment. | They read only the pages that the node has touched, and change a balance and its sum together. |
 
 ## Which shard has an account
 
