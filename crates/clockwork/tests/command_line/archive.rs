@@ -46,7 +46,7 @@ fn what_an_accepted_loss_gives_up_leaves_the_archive_whether_or_not_the_archiver
         let mut archiver = Background::start(harness.path(), "archive --to out");
         harness.decide("authorize --account 1 --amount 1").exits(0);
         harness.wait_until_in_service(PAIR.nodes()).unwrap();
-        harness.kill(R0S0);
+        harness.kill_and_fail_over(&["r0s0"]).unwrap();
         harness.decide("authorize --account 1 --amount 2").exits(0);
         wait_for_amounts(harness.path(), &[2, 1, 1000]);
         if !is_running {
@@ -218,7 +218,7 @@ fn a_running_archiver_lets_readers_in_again_only_once_it_has_taken_the_loss_out(
 #[test]
 fn no_loss_is_accepted_behind_the_back_of_an_archive_that_is_out_of_reach_unless_that_is_asked_for() {
     let mut harness = Harness::started(&Layout::small(PAIR).with_feed().set("archive", "elsewhere"));
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.kill(R1S0);
     harness.start(R0S0).unwrap();
@@ -311,7 +311,7 @@ fn lose_without_a_record(harness: &mut Harness, work: impl FnOnce(&Harness)) {
 pub fn lose_at_a_risk(harness: &mut Harness, work: impl FnOnce(&Harness)) {
     let (nodes, emptied) = (harness.cluster().grid.nodes(), harness.named(&["r1s0"]));
     harness.wait_until_in_service(nodes).unwrap();
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     work(harness);
     harness.kill_everything();
     ["arbiter", "r1s0"].iter().for_each(|name| harness.wipe(name).unwrap());

@@ -79,7 +79,7 @@ fn restore_and_archive(old: &Harness) {
 /// Leaves payments of 1 and 2 in the ledger and the archive, and a notice that the second may be lost.
 fn announce_a_loss_that_never_comes(old: &mut Harness) {
     let kept = Slot(old.decide("authorize --account 1 --amount 1").exits(0).json()["slot"].as_u64().unwrap());
-    old.kill(R0S0);
+    old.kill_and_fail_over(&["r0s0"]).unwrap();
     old.decide("authorize --account 1 --amount 2").exits(0);
     old.run("archive --to out --until-now").exits(0);
     old.kill(R1S0);

@@ -15,7 +15,7 @@ use harness::rig::Harness;
 use net::Link;
 use protocol::BackupReadRequest;
 use server::{PEER_TERMS, PeerCall, PeerReply};
-use types::{AccountId, ClusterId, Grid, Kind, NodeId, Request, RequestId, Slot, UnixTime};
+use types::{AccountId, ClusterId, Grid, Kind, Request, RequestId, Slot, UnixTime};
 use zerocopy::IntoBytes;
 
 use crate::support::{Background, CommandLine, PAIR, R0S0, R1S0, clockwork, decide, eventually};
@@ -93,8 +93,13 @@ fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
             eventually("some parts", || {
                 (fs::read_dir(folder.join("saved")).unwrap().count() > 20).then_some(())
             });
-            harness.kill_together([NodeId(0), NodeId(1)]);
-            assert!(!folder.join("saved/manifest").exists(), "the source dies during the backup");
+            let sources = ["r0s0", "r0s1"];
+            let kill = |harness: &mut Harness| {
+                harness.kill_together(sources);
+                assert!(!folder.join("saved/manifest").exists(), "the source dies during the backup");
+                Ok(())
+            };
+            harness.fail_over(&sources, kill).unwrap();
             backup.wait_for("backup --verify saved");
         });
         while !backup.is_finished() {
@@ -225,12 +230,13 @@ fn each_node_is_restored_by_itself_and_only_from_the_backup_of_the_configuration
         });
         // A folder from an earlier backup is copied over. One from a later backup is kept for the operator.
         if other == "second" {
-            eventually("the other backup's node to stop", || new.exit_status(R1S0));
+            let end = eventually("the other backup's node to stop", || new.look_for_deaths().err());
+            assert!(end.to_string().starts_with("r1s0 ended by itself"), "{end}");
             new.wipe(R1S0).unwrap();
             new.start(R1S0).unwrap();
         }
         new.wait_until_in_service(PAIR.nodes()).unwrap();
-        new.kill(R0S0);
+        new.kill_and_fail_over(&["r0s0"]).unwrap();
         assert_eq!(new.balance(), balance);
         restore(&new, chosen, "--configuration").fails_with("this cluster is not new");
     }

@@ -468,7 +468,7 @@ fn a_frozen_replica_is_left_and_a_follower_outwaits_the_whole_cluster() {
     let (mut follower, saved) = (Background::start(harness.path(), FOLLOW), &harness.path().join("saved"));
     catch_up(&harness, saved);
     for name in ["r0s0", "r1s0"] {
-        harness.freeze(name);
+        harness.freeze_and_fail_over(name).unwrap();
         pay(&harness, 1);
         catch_up(&harness, saved);
         harness.thaw(name);

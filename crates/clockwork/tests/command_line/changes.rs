@@ -42,7 +42,7 @@ fn names_both_versions(text: &str) -> bool {
 #[test]
 fn nodes_and_tools_name_both_versions_when_a_node_is_of_another_release() {
     let mut harness = Harness::serving();
-    harness.kill(R1S0);
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     let cluster = harness.cluster();
     let (node, identity) = (cluster.node(R1S0), cluster.identity_of(R1S0));
     be_a_later_release(cluster, &identity, &node.transfer, net::Service::Transfer);
@@ -104,7 +104,7 @@ fn a_node_names_both_formats_when_its_folder_is_of_another_release() {
 #[test]
 fn a_restart_waits_for_the_nodes_own_shard_and_no_other() {
     let mut harness = Harness::started(&Layout::small(Grid::new(2, 2)));
-    harness.kill("r1s1");
+    harness.kill_and_fail_over(&["r1s1"]).unwrap();
     harness.run("restart s0 --seconds 60").exits(0).says("r1s0 serves again");
     harness.run("restart r0s1 --seconds 1").fails_with("no node was restarted");
 }

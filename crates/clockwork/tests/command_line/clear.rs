@@ -129,7 +129,7 @@ fn a_run_outlasts_more_epochs_than_a_lineage_keeps() {
     let mut run = paused_run(&harness, "day.csv --rate 1000");
     // Each round has two epochs, and a lineage counts only those with entries.
     for _ in 0..=Lineage::BRANCHES / 2 {
-        harness.kill("r1s0");
+        harness.kill_and_fail_over(&["r1s0"]).unwrap();
         harness.decide("credit --account 1 --amount 1").exits(0);
         harness.start("r1s0").unwrap();
         harness.wait_until_all_serve().unwrap();

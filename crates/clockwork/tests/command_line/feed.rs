@@ -105,6 +105,11 @@ fn replica(number: u8) -> NodeSet {
     GRID.nodes().filter(|node| GRID.replica_of(node).0 == number)
 }
 
+/// Kills that replica set, at a moment when the other can take over.
+fn lose_replica(harness: &mut Harness, number: u8) {
+    harness.kill_and_fail_over(&Vec::from_iter(replica(number).iter().map(|node| GRID.name(node)))).unwrap();
+}
+
 fn bring_back(harness: &mut Harness, nodes: NodeSet) {
     nodes.iter().for_each(|node| harness.start(node).unwrap());
     harness.wait_until_in_service(GRID.nodes()).unwrap();
@@ -163,7 +168,7 @@ fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of
             bring_back(harness, GRID.nodes());
         });
         follow_through(&mut harness, &mut feed, |harness| {
-            harness.freeze(R0S0);
+            harness.freeze_and_fail_over("r0s0").unwrap();
             harness.wait_until_in_service(GRID.nodes().without(R0S0)).unwrap();
             thread::sleep(net::Terms::FEED.timeout);
             harness.thaw(R0S0);
@@ -175,7 +180,7 @@ fn the_feed_equals_the_history_through_kills_freezes_blank_disks_and_restarts_of
     // No machine that wrote the feed is left, and it is still whole.
     for number in [0, 1] {
         wait_until_every_node_has_all(&harness);
-        harness.kill_together(replica(number).iter());
+        lose_replica(&mut harness, number);
         replica(number).iter().for_each(|node| harness.wipe(node).unwrap());
         bring_back(&mut harness, replica(number));
     }
@@ -272,11 +277,11 @@ fn empty_entries_survive_a_restart_and_are_fetched_for_a_new_disk() {
         harness.run(&format!("inspect {}", folder.display())).exits(0);
     }
     bring_back(&mut harness, GRID.nodes());
-    harness.kill_together(replica(0).iter());
+    lose_replica(&mut harness, 0);
     replica(0).iter().for_each(|node| harness.wipe(node).unwrap());
     bring_back(&mut harness, replica(0));
     wait_until_every_node_has_all(&harness);
-    harness.kill_together(replica(1).iter());
+    lose_replica(&mut harness, 1);
     assert!(read(&harness, "--from start").iter().map(|line| line.balance).eq(0..=5));
 }
 
@@ -326,7 +331,7 @@ fn the_last_disk_with_the_older_feed_is_given_up_only_on_demand() {
     let mut harness = start(PAIR, "16MiB");
     load(harness.path(), "--rate 20000 --seconds 3");
     // A new disk, and a feed too short for what the other replica has, as if it had yet to fetch that.
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.wipe(R0S0).unwrap();
     let file = fs::read_to_string(harness.local().file()).unwrap();
     let short = file.replace("feed_bytes = \"16MiB\"", "feed_bytes = \"1MiB\"");
@@ -378,7 +383,7 @@ fn start_with_slow_copies(harness: &Harness, process: &str) -> Background {
 #[test]
 fn a_new_disk_is_reported_as_short_until_it_has_the_feed() {
     let mut harness = with_a_long_feed(Layout::small(PAIR));
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.wipe(R0S0).unwrap();
     let _node = start_with_slow_copies(&harness, "node --name r0s0");
     status_when(harness.path(), "the admission", |status| states(status) == ["fetching", "serving"]);
@@ -428,7 +433,7 @@ fn a_replaced_node_is_not_moved_while_the_members_fetch_its_feed() {
 /// Gives r1s0 a new disk, which goes on lacking the feed that r0s0 has.
 fn with_the_feed_on_one_disk(layout: Layout) -> (Harness, Background) {
     let mut harness = with_a_long_feed(layout);
-    harness.kill(R1S0);
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     harness.wipe(R1S0).unwrap();
     let node = start_with_slow_copies(&harness, "node --name r1s0");
     eventually("the new disk to serve", || {
@@ -617,7 +622,7 @@ fn corruption_in_one_copys_feed_is_read_around_and_repaired() {
     let feed = read(&harness, "--from start");
     assert_equals_history(harness.path(), &feed);
     wait_until_every_node_has_all(&harness);
-    harness.kill(R1S0);
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     assert_eq!(read(&harness, "--from start"), feed);
 }
 
@@ -639,7 +644,7 @@ fn corruption_that_no_reader_meets_is_repaired_before_the_other_disk_is_replaced
         let report = server::admin::status(harness.cluster(), R1S0).ok()?;
         (report.status.counters.corruption_found == 1 && !report.status.feed_has_gap).then_some(())
     });
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.wipe(R0S0).unwrap();
     harness.start(R0S0).unwrap();
     harness.run("wait --seconds 90").exits(0);

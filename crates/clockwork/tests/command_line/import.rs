@@ -9,7 +9,7 @@ use harness::rig::Harness;
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::support::{Background, CommandLine, PAIR, R0S0, eventually};
+use crate::support::{Background, CommandLine, PAIR, eventually};
 
 /// Far from the accounts of `load`.
 const FIRST: u64 = 4_000_000_000_000_000;
@@ -175,7 +175,7 @@ fn an_import_goes_on_through_a_failover_under_checked_load() {
     let load = harness.checked_load(6);
     let mut import = Background::start(harness.path(), "import accounts.csv --rate 20000");
     eventually("the opening", || (balance(&harness, 1_000) != 0).then_some(()));
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     import.wait_for("50,000 rows: 50,000 opened, 0 done before, 0 wrong, 0 still to open");
     load.passes();
     let compared = harness.run("import accounts.csv --dry-run --bookmark none --json").exits(0).json();

@@ -40,7 +40,7 @@ fn a_replica_that_was_given_up_keeps_even_its_last_answer() {
     let mut harness = Harness::serving();
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     harness.wait_until_replicas_agree().unwrap();
-    harness.kill("r1s0");
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     let id = new_id();
     harness.decide(&format!("authorize --account 1 --amount 7 --id {id}")).exits(0);
     harness.kill("r0s0");

@@ -58,7 +58,7 @@ fn the_metrics_follow_payments_and_a_failover() {
     harness.decide("authorize --account 1 --amount 5").exits(0);
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     let epoch = metric(&harness, R1S0, "epoch");
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     eventually("a new epoch", || (metric(&harness, R1S0, "epoch") > epoch).then_some(()));
     harness.wait_until_in_service(NodeSet::only(R1S0)).unwrap();
     assert_eq!(harness.balance(), 995);

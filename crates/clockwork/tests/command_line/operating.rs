@@ -239,7 +239,7 @@ fn going_on_without_a_lost_replica_takes_a_stuck_shard_and_explicit_consent() {
 
     // r1s0 goes on alone, answers once more, and is then lost.
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.decide("authorize --account 1 --amount 1").exits(0);
     harness.kill(R1S0);
     harness.start(R0S0).unwrap();
@@ -309,7 +309,7 @@ fn a_shard_with_no_disk_left_is_never_started_empty() {
 fn a_lost_configuration_is_rebuilt_only_with_the_word_of_every_node() {
     let mut harness = Harness::serving();
     harness.run("recover rebuild-configuration").exits(0).says("nothing to rebuild");
-    harness.kill(R0S0);
+    harness.kill_and_fail_over(&["r0s0"]).unwrap();
     harness.decide("authorize --account 1 --amount 1").exits(0);
     harness.wipe("arbiter").unwrap();
     harness.kill_everything();
@@ -382,7 +382,11 @@ fn status_fails_exactly_while_some_shard_does_not_serve() {
             })
         };
         exits(&harness, 0);
-        harness.kill(NodeId(1));
+        if min_copies == 1 {
+            harness.kill_and_fail_over(&["r0s1"]).unwrap();
+        } else {
+            harness.kill("r0s1");
+        }
         assert_eq!(states(&exits(&harness, exit_with_one_down))[1], "down");
         harness.kill(NodeId(3));
         harness.run("status").exits(1).says("shard 1 does not serve");

@@ -8,7 +8,7 @@ use harness::Layout;
 use harness::rig::Harness;
 use serde_json::Value;
 
-use crate::support::{CommandLine, PAIR, R1S0, Ran, clockwork, eventually};
+use crate::support::{CommandLine, PAIR, Ran, clockwork, eventually};
 
 const LEDGER: &str = "--accounts 5000 --opening-balance 100000 --limit -500";
 
@@ -40,7 +40,7 @@ fn three_parts_check_every_answer_through_a_kill_and_again_without_reopening() {
             let read = clockwork(&folder, "balance --account 1 --json");
             (read.code == Some(0) && read.json()["balance"] != 100_000).then_some(())
         });
-        harness.kill(R1S0);
+        harness.kill_and_fail_over(&["r1s0"]).unwrap();
     };
     let [whole, others @ ..] =
         in_three_parts(&folder, options, kill_under_load).map(|ran| ran.exits(0).json());

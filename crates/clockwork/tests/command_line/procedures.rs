@@ -76,7 +76,7 @@ fn routers_follow_a_rebuilt_configuration_back_to_an_earlier_epoch() {
     harness.decide("open --account 1 --balance 1000").exits(0);
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
     harness.wait_until_replicas_agree().unwrap();
-    harness.kill("r1s0");
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     for _ in 0..4 {
         assert_eq!(harness.balance(), 1000);
         harness.restart("r0s0").unwrap();

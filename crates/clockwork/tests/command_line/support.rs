@@ -308,7 +308,7 @@ impl CommandLine for Harness {
     }
 
     fn lose_what(&mut self, work: impl FnOnce(&Self)) {
-        self.kill("r0s0");
+        self.kill_and_fail_over(&["r0s0"]).unwrap();
         work(self);
         self.kill("r1s0");
         self.start("r0s0").unwrap();
