@@ -87,7 +87,10 @@ impl Harness {
     }
 
     /// Repeats `inject` until it says that no false eviction came before its fault. An error is never retried.
-    fn despite_false_evictions(&mut self, inject: impl Fn(&mut Self) -> Result<bool>) -> Result<()> {
+    pub(crate) fn despite_false_evictions(
+        &mut self,
+        inject: impl Fn(&mut Self) -> Result<bool>,
+    ) -> Result<()> {
         let started = Instant::now();
         while !inject(self)? {
             self.note("a false eviction came just before that fault, so it is injected again");

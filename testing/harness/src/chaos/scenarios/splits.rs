@@ -57,7 +57,7 @@ scenarios! {
     split_loses_a_replica_of_each_half(harness: grid(2, 1).with_spares(3)) {
         let command = harness.begin_split(FIRST)?;
         let members = harness.wait_until_split_is_decided(0)?;
-        harness.kill_together(["r0s0", &members[1]]);
+        kill_one_member_of_the_parent(harness, &["r0s0", &members[1]])?;
         harness.expect_service()?;
         harness.expect_shards(command, 2)?;
         harness.expect_same_answers("one replica of each half")
@@ -109,6 +109,26 @@ scenarios! {
         harness.split("--shard=1", 3)?;
         harness.expect_same_answers("three shards")
     }
+}
+
+/// Kills these processes, and waits until shard 0 goes on without them.
+///
+/// A child's replica still stands by for its parent, and a false eviction may just have made it the witness there. The parent has then
+/// lost both its members, which is one failure too many, so they come back and are killed again.
+fn kill_one_member_of_the_parent(harness: &mut Harness, names: &[&str]) -> Result<()> {
+    let victims = harness.named(names);
+    harness.despite_false_evictions(|harness| {
+        harness.kill_together(names);
+        let lineup =
+            harness.wait_for_lineup(0, "the parent's members are all alive or all dead", |_, it| {
+                (it.members & victims).is_empty() || (it.members - victims).is_empty()
+            })?;
+        let goes_on = (lineup.members & victims).is_empty();
+        if !goes_on {
+            harness.heal().and_then(|()| harness.wait_until_all_serve())?;
+        }
+        Ok(goes_on)
+    })
 }
 
 /// Returns the command once a spare is in the middle of its copy, with the names of that spare and its source.
