@@ -5,7 +5,7 @@ import os
 import uuid
 from pathlib import Path
 
-from launcher.processes import TIMEOUT, Launcher, children_of, has_ended
+from launcher.processes import TIMEOUT, Launcher, children_of, has_ended, stat_of
 from launcher.waiting import until
 
 ROOT = Path(__file__).parents[2]
@@ -17,6 +17,11 @@ def eventually(what, found):
     value = until(found, TIMEOUT, 0.02)
     assert value, f"gave up waiting for {what}"
     return value
+
+
+def wait_until_stopped(pid: int) -> None:
+    """SIGSTOP takes a moment to reach every thread, and one may end meanwhile."""
+    eventually("the pause", lambda: all(stat_of(int(it))[:1] in (["T"], []) for it in os.listdir(f"/proc/{pid}/task")))
 
 
 def start_in(folder, words, log="info", through=(), launcher=None):

@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from clients import PASSING_CODES, PASSING_STATUSES, Curl, Line, balances, message, new_key
-from processes import Cluster, eventually
+from processes import Cluster, eventually, wait_until_stopped
 
 OPENING = 10**9
 
@@ -87,6 +87,7 @@ def test_what_may_have_landed_is_unknown_and_what_cannot_have_is_refused(tmp_pat
             card, key = next(it for it in cards if int(curl.decide("GET", it)["place"]) >> 32 == shard), new_key()
             path, payment = f"/v1/accounts/{card}/authorizations", message("0100", card, 10)
             os.kill(second_replica, signal.SIGSTOP)
+            wait_until_stopped(second_replica)
             line.send(payment)
             answer = curl.once("POST", path, {"amount": 1}, key)
             assert (answer.status, answer.body["class"]) == (504, "unknown")
