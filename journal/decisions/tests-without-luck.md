@@ -11,6 +11,24 @@
 | `power/failed_sync_of_the_feed_leaves_a_hole.py` | A whole data folder's device filled, so a scratch file could fail before the feed, or one replica well before the other. | Only the feed is on that device, and each replica's sync is held until the other's has come. That showed [a panic](../bugs/job-after-a-failed-write-of-the-feed-panics.md) in half of the runs, which is fixed. With the dropping of cached pages switched off, the script shows the old bug in three runs of three. It did so in none until it dropped those pages itself before the last read. |
 | `clearing/refused_dismissal_binds_the_other_shards.py` | It opened accounts until one of two shards was full, and the cluster's random key could fill both at once. That is inferred: CI kept no output, 46 runs did not fail, and filling both on purpose failed after as many seconds. | It opens accounts on one shard only. |
 | The scripts that flip a bit in a node's memory | On a busy machine two of them lost their stage in every run. Reading gigabytes of untouched memory took longer than a spare's recruitment. | They read only the pages that the node has touched, and change a balance and its sum together. |
+| `slow_link::a_gateway_leaves_a_home…` | It hung once in CI and once in 900 runs under load. It waited for the slow home to have had a request. From the code, a gateway that pings that home during a pause rightly shuns it before then, and for good. | The link turns slow only once the home has answered ten requests in a row. It then passed 600 runs of 600 at a load average near 500. |
+| `split_loses_a_replica_of_each_half` | It failed once, and that output is lost. It kills the parent's `r0s0` and the child's `spare1`. But a child's replica still stands by for its parent, so a false eviction of `r1s0` can make `spare1` the parent's witness. The scenario then kills both of the parent's members. We forced that eviction: `spare1` stood in once in four runs, and the shard then rightly waited until the scenario gave up. | It looks at the members after the kill. If both are dead, it brings them back and kills them again. It passed the forced case, and 24 ordinary runs of 24. |
+| `test_what_may_have_landed_is_unknown…` | It has not failed. It sent a payment straight after SIGSTOP, which reaches a process's threads only once one of them has run. | It waits until all threads have stopped. |
+
+## Killing a replica whose peer has just been evicted
+
+52 tests of the commands killed or froze one of two replicas, and then waited for the other. They run with production timing, under which a pause of 50 ms rightly has that other one evicted. We found this by reading, and saw no such failure.
+
+| Option | |
+| --- | --- |
+| Give all these clusters a `crash_after` of 700 ms. | It would also spare them every false eviction, and those have shown real bugs in `status` and `feed --reach`. |
+| Look at the members before the kill. | The eviction can come between the look and the kill. |
+| **Use the fault scenarios' `fail_over`, which looks afterwards.** | The timing and the checks stay. The test's next command now comes after the change of epoch, and no longer during it. |
+
+## The simulator's tail
+
+Its stage took 717 s for 12,900 s of CPU on 32 cores. Three tests of over 300 s on one thread began only after all 525 scenarios. They now start first, and the two campaigns, which use every core, start last. No test or seed has changed.
+We left the order of the tests on real processes alone, as another order puts other clusters side by side.
 
 ## Which shard has an account
 
@@ -28,3 +46,6 @@ Only a build with the test rigs reads the variable. Clusters that release 0.4 ma
 ## What was not done
 
 Running a script again when it could not set its stage would have passed CI at once. It would also have hidden the panic above, which showed only as a lost stage.
+
+`test_archivers.py` waits 90 s for two more files from an archiver whose bucket is moto. With a core for the test, moto answered 46 calls a second, and a file came every 3 to 11 s. At a load average of 500 it answered 12, and the wait ran out. We kept the limit.
+`test_archive.py::test_the_guide_shows_what_happens` failed once at that load, and its output was lost. Its query raises an error while a shard's archive lags by 10 s, but we could not show that this was the cause.
