@@ -1,6 +1,6 @@
 # Where does the death of a replica or a router cost its time?
 
-**For a router it is the gateways' pings over TCP, and for a replica the gateways' late move and the backlog that it brings. Nothing has been fixed, and the target of 30 ms is still missed.** Date: 2027-01-10.
+**For a router it is the gateways' pings over TCP, and for a replica the gateways' late move and the backlog that it brings. Nothing has been fixed, and the target of 30 ms is still missed.** Date: 2027-01-10. The pings were [replaced later](../decisions/questions-by-datagram.md).
 
 The traces count what each process does in each millisecond, with the probes of [cheap-epochs.md](../decisions/cheap-epochs.md). They are of a development build of 562976be, with [the ranking of paths](../decisions/ranking-paths.md) and [a patch](../data/rejoin-and-faults/experiment.patch),
 on a shared machine with a load of about 120 on 32 cores. That machine could not carry the peak, and its p50 was 13 to 16 ms without any fault. So read them for the order of events, and not for the times.
