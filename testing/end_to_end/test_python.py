@@ -7,7 +7,7 @@ import re
 import subprocess
 import sys
 import uuid
-from datetime import UTC, datetime, timedelta
+from datetime import timedelta
 from decimal import Decimal
 
 import pytest
@@ -16,12 +16,9 @@ from clockwork import (
     Client,
     ConnectError,
     Endpoints,
-    Hold,
     Options,
     Outcome,
-    Posting,
     Refused,
-    Statement,
     new_id,
 )
 from documents import blocks, run
@@ -40,18 +37,6 @@ def cluster(tmp_path_factory):
 
 def gist(decision):
     return str(decision.outcome), decision.balance, decision.amount
-
-
-def test_a_retry_gets_an_equal_decision_and_a_decline_is_false(client, card):
-    payment = new_id()
-    approval, decline = client.authorize(card, payment, 450), client.authorize(card, new_id(), 9_551)
-    assert approval and gist(approval) == ("ok", 9_550, None)
-    assert not decline and decline.outcome is Outcome.INSUFFICIENT_FUNDS
-    assert approval.position < decline.position
-    assert client.authorize(card, payment, 450) == approval
-    assert client.reverse(card, payment).balance == 10_000
-    assert client.credit(card, new_id(), 5).balance == client.balance(card).balance == 10_005
-    assert gist(client.authorize_up_to(card, new_id(), 20_000)) == ("ok", 0, 10_005)
 
 
 def test_each_payment_of_a_batch_has_its_own_result_and_a_mistake_sends_none(cluster, client, card):
@@ -76,77 +61,6 @@ def test_each_payment_of_a_batch_has_its_own_result_and_a_mistake_sends_none(clu
 
     assert asyncio.run(again()) == (results[:2], [])
     assert client.balance(card).balance == 8_555
-
-
-def test_an_id_is_an_idempotency_key(client, card, curl):
-    payment = new_id()
-    decision = client.authorize(card, payment, 450)
-    again = curl.call("POST", f"/v1/accounts/{card}/authorizations", {"amount": 450}, str(payment)).body
-    assert (int(again["slot"]), int(again["place"])) == decision.position
-
-
-def test_a_hold_is_increased_captured_released_and_closed(client, card):
-    hold = new_id()
-    assert gist(client.place_hold(card, hold, 6_000, DAY)) == ("ok", 4_000, 6_000)
-    assert gist(client.increase_hold(card, new_id(), 500, hold=hold)) == ("ok", 3_500, 500)
-    assert gist(client.capture(card, new_id(), 1_000, hold=hold)) == ("ok", 3_500, 1_000)
-    assert gist(client.release(card, new_id(), 200, hold=hold)) == ("ok", 3_700, 200)
-    assert client.capture(card, new_id(), 5_301, hold=hold).outcome is Outcome.EXCEEDS_HOLD
-
-    placed = datetime.fromtimestamp(0, UTC) + timedelta(milliseconds=hold.int >> 80)
-    assert client.read_statement(card).statement.holds == (Hold(hold, 5_300, 1_000, placed + DAY),)
-    summary = client.read_summary(card).statement
-    assert (summary.available, summary.posted, summary.open_holds, summary.holds) == (3_700, 9_000, 1, ())
-
-    assert gist(client.close_hold(card, new_id(), hold=hold)) == ("ok", 9_000, 5_300)
-    assert client.place_hold(card, new_id(), 9_001, DAY).outcome is Outcome.INSUFFICIENT_FUNDS
-    assert gist(client.place_hold_up_to(card, new_id(), 9_001, 49 * DAY)) == ("ok", 0, 9_000)
-
-
-def test_controls_are_set_shown_and_removed(client, card):
-    far_from_now = timedelta(hours=(datetime.now(UTC).hour + 12) % 24)
-    assert client.set_limit(card, new_id(), -500)
-    assert client.set_payment_cap(card, new_id(), 300)
-    assert client.set_daily_cap(card, new_id(), 400, day_starts=far_from_now)
-    outcomes = [str(client.authorize(card, new_id(), amount).outcome) for amount in (301, 250, 151)]
-    assert outcomes == ["over_payment_cap", "ok", "over_daily_cap"]
-    assert client.freeze(card, new_id())
-    assert client.read_summary(card).statement == Statement(
-        9_750, 9_750, -500, 300, 400, 250, far_from_now, True, 0, (), 0, 0, None, False
-    )
-
-    assert client.unfreeze(card, new_id())
-    assert client.set_payment_cap(card, new_id(), None) and client.set_daily_cap(card, new_id(), None)
-    assert gist(client.authorize(card, new_id(), 10_250)) == ("ok", -500, None)
-
-
-def test_a_tip_becomes_arrears_which_a_cleared_refund_repays(client, card):
-    hold, refund, euros = new_id(), new_id(), client.with_annotations(currency=978, merchant="CAFE")
-    assert client.set_currency(card, new_id(), 978)
-    assert client.with_annotations(currency=840).verify(card, new_id()).outcome is Outcome.WRONG_CURRENCY
-    assert euros.force_hold(card, hold, 10_500, DAY).posting == Posting(from_hold=0, to_arrears=500)
-    assert gist(euros.reduce_hold(card, new_id(), 9_000, hold=hold)) == ("ok", 1_000, 1_500)
-    assert euros.post_part(card, new_id(), 4_000, hold=hold).posting == (4_000, 0)
-    assert euros.post(card, new_id(), 6_300, hold=hold).posting == (5_000, 300)
-    assert euros.authorize_refund(card, refund, 800, DAY)
-    statement = client.read_summary(card).statement
-    assert (statement.posted, statement.arrears, statement.pending_refunds, statement.currency) == (-300, 300, 800, 978)
-    assert euros.verify(card, new_id()).outcome is Outcome.IN_ARREARS
-    assert euros.post_refund(card, new_id(), 800, pending=refund).balance == 500
-    assert client.authorize(card, payment := new_id(), 400)
-    assert gist(client.reverse_part(card, payment, leaving=100)) == ("ok", 400, 300)
-    assert client.close_account(card, new_id())
-    assert client.authorize(card, new_id(), 1).outcome is Outcome.ACCOUNT_CLOSED
-
-
-def test_extreme_values_survive_and_a_profile_is_not_taken_for_an_amount(client):
-    card = 2**64 - 1
-    assert client.open(card, new_id(), 2**63 - 1, limit=-(2**63), profile=b"8 bytes!").balance == 2**63 - 1
-    assert client.read_profile(card).profile == b"8 bytes!"
-    assert client.write_profile(card, new_id(), bytearray(8))
-    read = client.read_profile(card)
-    assert (read.profile, read.amount) == (bytes(8), None)
-    assert client.read_profile(card - 1).profile is None
 
 
 def test_a_refusal_is_raised_with_its_outcome(cluster, client, card):

@@ -1,14 +1,15 @@
 //! The project's tasks, run as `cargo xtask NAME`.
 
+mod conda;
 mod debian;
 mod dependencies;
 mod fuzz;
+mod java;
 mod lint;
 mod package;
 mod previous_release;
 mod python;
 mod regressions;
-mod seaweedfs;
 mod stage;
 mod tally;
 mod test;

@@ -18,8 +18,8 @@ use clap::ValueEnum;
 
 use crate::{cargo, finish, regressions, root, times, tools};
 
-/// The Python package has no Rust tests, and `Tools` builds it as a user would.
-const PACKAGES: [&str; 3] = ["--workspace", "--exclude", "clockwork-python"];
+/// The clients for Python and Java have no Rust tests, and `Tools` builds them as a user would.
+const PACKAGES: [&str; 3] = ["--workspace", "--exclude=clockwork-python", "--exclude=clockwork-java"];
 
 /// Nextest cannot run doc tests, so they share one timeout, which includes their compilation.
 const DOC_TESTS_TIMEOUT: &str = "20m";

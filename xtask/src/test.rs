@@ -45,7 +45,7 @@ fn run_fast(args: &Args, tally: &mut Tally) -> anyhow::Result<()> {
     let [program, word] = stage::nextest()?;
     let mut nextest = Command::new(program);
     nextest.current_dir(root()).arg(word).args(["run", "--profile", "fast", "--workspace"]);
-    nextest.args(["--exclude", "clockwork", "--exclude", "clockwork-python"]);
+    nextest.args(["--exclude", "clockwork", "--exclude", "clockwork-python", "--exclude", "clockwork-java"]);
     nextest.args(&args.filter).args(args.filter.is_some().then_some("--no-tests=pass"));
     tally.run(&mut nextest, "").map(drop)
 }

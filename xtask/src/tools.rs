@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::{fs, thread};
 
 use crate::python::Python;
-use crate::{debian, joined, previous_release, regressions, root, seaweedfs};
+use crate::{conda, debian, java, joined, previous_release, regressions, root};
 
 /// Names the S3 server for the tests of backups. It comes with the Python packages.
 const RCLONE_VARIABLE: &str = "CLOCKWORK_RCLONE";
@@ -28,7 +28,7 @@ pub fn obtain() -> anyhow::Result<()> {
         let for_scripts = debian::FOR_REGRESSIONS.iter().filter(|_| runs_scripts);
         let for_scripts =
             scope.spawn(|| for_scripts.map(|it| Ok(it.obtain()?.1)).collect::<anyhow::Result<Vec<_>>>());
-        let weed = scope.spawn(seaweedfs::obtain);
+        let weed = scope.spawn(|| conda::SEAWEEDFS.obtain());
         let packaged = [debian::SYSTEMD_ANALYZE, debian::PROMTOOL, debian::CHROMIUM];
         let packaged = scope.spawn(|| packaged.map(|program| program.obtain()));
         let python = Python::obtain()?;
@@ -43,7 +43,7 @@ pub fn obtain() -> anyhow::Result<()> {
         let (weed, mut called_by_name) = (joined(weed)?, joined(for_scripts)?);
         called_by_name.extend(weed.iter().map(|(_, program)| program.clone()));
         debian::add_to_path(&mut user, &called_by_name)?;
-        user.envs(weed).envs([joined(previous)?]);
+        user.envs(java::build()?).envs(weed).envs([joined(previous)?]);
         let lines: String = user.get_envs().filter_map(|(name, value)| Some(export(name, value?))).collect();
         Ok(fs::write(environment_file(), lines)?)
     })

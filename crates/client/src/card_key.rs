@@ -19,7 +19,7 @@ use std::{fmt, fs, io};
 use aws_lc_rs::hmac;
 use types::{AccountId, CardId, LinkedCard, Outcome, UpgradeState};
 
-use crate::{Client, Decision, Reply};
+use crate::{Client, Reply};
 
 const KEY_BYTES: usize = 32;
 /// Finding a card takes a read for each.
@@ -85,6 +85,12 @@ impl KeyFit {
     /// Whether a card that the file does not find has not been linked.
     pub fn finds_every_card(self) -> bool {
         matches!(self, Self::Exact | Self::Ahead)
+    }
+
+    /// What the file has `found`, if that can be believed.
+    pub fn vouch_for(self, found: FoundCard) -> Result<FoundCard, Outcome> {
+        let is_true = self.finds_every_card() || (found.link.is_some() && self != Self::Wrong);
+        is_true.then_some(found).ok_or(Outcome::WRONG_CARD_KEY)
     }
 }
 
@@ -264,7 +270,7 @@ async fn awaits_proof(known: &[AccountId], client: &Client) -> Result<bool, Outc
         return Ok(false);
     }
     let read = client.send(UpgradeState::request(CardKey::DEMAND_FOR_PROOF, &mut [0; _]));
-    let decision = decided(read.await)?;
+    let decision = read.await.of_a_read()?;
     let may_be_migrated = UpgradeState::from_balance(decision.balance) != UpgradeState::NeverMigrated;
     Ok(decision.card().map_or(may_be_migrated, |mark| mark.is_blocked))
 }
@@ -288,18 +294,9 @@ async fn read_all<R: Future<Output = Reply>>(
 ) -> Result<Vec<FoundCard>, Outcome> {
     let mut found = Vec::new();
     for (id, reply) in Vec::from_iter(cards.map(|card| (card, read(card)))) {
-        found.push(FoundCard { id, link: decided(reply.await)?.card() });
+        found.push(FoundCard { id, link: reply.await.of_a_read()?.card() });
     }
     Ok(found)
-}
-
-/// A read has no effect, so one without an answer is not in doubt.
-fn decided(read: Reply) -> Result<Decision, Outcome> {
-    match read {
-        Reply::Decided(decision) => Ok(decision),
-        Reply::Refused(refusal) => Err(refusal),
-        Reply::Unknown => Err(Outcome::UNAVAILABLE),
-    }
 }
 
 #[cfg(test)]

@@ -61,6 +61,15 @@ impl Reply {
             Self::Unknown => Outcome::UNKNOWN,
         }
     }
+
+    /// The decision, or else the refusal. A read has no effect, so one without an answer is not in doubt.
+    pub fn of_a_read(self) -> Result<Decision, Outcome> {
+        match self {
+            Self::Decided(decision) => Ok(decision),
+            Self::Refused(refusal) => Err(refusal),
+            Self::Unknown => Err(Outcome::UNAVAILABLE),
+        }
+    }
 }
 
 /// What the ledger decided. A retry gets the same outcome, position, balance and amount.

@@ -10,7 +10,7 @@ use admin::exceptions::UnknownCards;
 use admin::link::register_key;
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::{Archive, Place};
-use client::{CardKey, Client, KeyFit, Options, Reply, wait_for};
+use client::{CardKey, Client, Options, Reply, wait_for};
 use config::Cluster;
 use edge::Order;
 use edge::http::Card;
@@ -237,10 +237,7 @@ fn find_id(
     }
     let reader = client()?;
     let found = wait_for(key.find(number, |card| reader.read_card(card)))?;
-    match wait_for(key.fit(&client()?))? {
-        KeyFit::Outdated | KeyFit::Unproven if found.link.is_some() => Ok(found.id),
-        fit => fit.finds_every_card().then_some(found.id).ok_or(Outcome::WRONG_CARD_KEY),
-    }
+    Ok(wait_for(key.fit(&client()?))?.vouch_for(found)?.id)
 }
 
 /// The cards that exceptions name. A card must be linked even while the archive is away.
