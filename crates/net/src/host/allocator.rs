@@ -29,6 +29,16 @@ pub fn keep_freed_memory() {
 #[cfg(not(target_env = "gnu"))]
 pub fn keep_freed_memory() {}
 
+/// For a process whose threads come and go. Otherwise glibc gives them up to eight heaps for each core, and each heap stays as large as it
+/// has ever been. Call it before the threads are started.
+pub fn share_one_heap() {
+    #[cfg(target_env = "gnu")]
+    // SAFETY: `mallopt` takes two integers, and refuses those that it does not support.
+    unsafe {
+        libc::mallopt(libc::M_ARENA_MAX, 1);
+    }
+}
+
 /// Asks for huge pages in about this much of the calling thread's heap. A thread's connections lie all over its heap, and in
 /// a virtual machine translating their addresses is a large part of each cache miss.
 pub fn use_huge_pages_for_heap(mebibytes: usize) {

@@ -10,7 +10,7 @@ mod scheduling;
 mod sockets;
 mod time_slice;
 
-pub use allocator::{keep_freed_memory, touch_heap, use_huge_pages_for_heap};
+pub use allocator::{keep_freed_memory, share_one_heap, touch_heap, use_huge_pages_for_heap};
 pub use capacity::{
     free_disk, free_memory, host_memory, raise_descriptor_limit, resident_memory, usable_cores, usable_memory,
 };

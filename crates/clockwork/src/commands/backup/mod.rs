@@ -118,6 +118,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let longest_outage = Duration::from_secs(args.wait_seconds.into());
         let (cluster, limits) = (args.cluster.load()?, Limits { bytes_per_s: rate.0, longest_outage });
         if args.follow {
+            // Each segment is written by a new thread. With a heap for each, the memory creeps up.
+            net::host::share_one_heap();
             follow::run(&cluster, Place::at(place)?, args.keep, limits, pace, args.metrics)?;
         } else {
             let manifest = admin::backup::take(&cluster, &Place::at(place)?, limits)?;
