@@ -143,16 +143,17 @@ def test_extreme_values_survive_and_a_profile_is_not_taken_for_an_amount(client)
     assert client.read_profile(card - 1).profile is None
 
 
-def test_the_events_of_a_purchase_count_once(client, card):
+def test_the_events_of_a_purchase_count_once(cluster, client, card):
     purchase, euros = new_id(), client.with_annotations(currency=978, merchant="AIRLINE", category=4511)
     assert client.set_currency(card, new_id(), 978)
     asked = euros.event(card, purchase, "A01", "request", 12_000, partial=True)
     assert (asked.amount, asked.applied) == (10_000, Applied(0, 10_000, 0))
     assert euros.event(card, purchase, "A01", "request", 12_000, partial=True) == asked
     shipped = euros.event(card, purchase, "P01", "row", 2_000, fee=30, keep_hold=True, digest="74000")
-    assert (shipped.applied.posted_change, client.read_summary(card).statement.open_holds) == (-2_030, 1)
-    assert euros.event(card, purchase, "P02", "advice", 1_000).balance == 6_970
-    assert euros.event(card, new_id(), "P01", "row", 500, refund=True, digest="74001").balance == 7_470
+    assert (shipped.applied.posted_change, client.read_summary(card).statement.open_holds) == (-2_000, 1)
+    assert euros.event(card, purchase, "P02", "advice", 1_000).balance == 7_000
+    assert euros.event(card, new_id(), "P01", "row", 500, refund=True, digest="74001").balance == 7_500
+    assert [it["fee"] for it in cluster.changes() if it["id"] == purchase.hex and it["class"] == "row"] == [30]
 
 
 def test_annotations_reach_the_feed(cluster, client, card):
@@ -230,7 +231,7 @@ def test_a_wrong_argument_is_named_and_nothing_is_sent(language, cluster, client
 
 def test_a_request_with_no_answer_is_in_doubt_and_its_retry_applies_once(cluster, client, card):
     payment = new_id()
-    with replies_held_up(cluster), pytest.raises(Unknown) as raised:
+    with replies_held_up(cluster), pytest.raises(Unknown, match=payment.hex) as raised:
         client.with_timeout(2).authorize(card, payment, 1)
     assert raised.value.id == payment
     assert client.authorize(card, payment, 1).balance == client.balance(card).balance == 9_999
@@ -248,14 +249,15 @@ def test_every_payment_applies_once_through_a_failover(language, tmp_path):
         before = len(approved)
         eventually("more payments", lambda: len(approved) > before + 300 or any(payer.done() for payer in payers))
 
-    with Cluster(tmp_path, crash_after=300) as cluster, language.connect(cluster) as client:
+    with Cluster(tmp_path, crash_after=5000) as cluster, language.connect(cluster) as client:
         card = open_card(client, OPENING)
         with ThreadPoolExecutor(16) as pool:
             payers = [pool.submit(pay) for _ in range(16)]
             try:
                 let_payments_pass()
                 nodes = cluster.nodes_once_serving()
-                os.kill(nodes[client.balance(card).node]["pid"], signal.SIGKILL)
+                home = client.balance(card).node
+                os.kill(nodes[home]["pid"], signal.SIGKILL)
                 let_payments_pass()
             finally:
                 is_over.set()
@@ -264,7 +266,7 @@ def test_every_payment_applies_once_through_a_failover(language, tmp_path):
 
         in_order = sorted(approved.values(), key=lambda decision: decision.position)
         assert [decision.balance for decision in in_order] == list(range(OPENING - 1, OPENING - 1 - len(approved), -1))
-        assert len({decision.node for decision in in_order}) > 1
+        assert in_order[-1].node != home
         for payment, decision in list(approved.items())[:: len(approved) // 40]:
             assert client.authorize(card, payment, 1) == decision
         assert client.balance(card).balance == OPENING - len(approved)

@@ -11,7 +11,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from clockwork import AsyncClient, Outcome, Refused, Unknown, new_id
+from clockwork import AsyncClient, Outcome, Refused, new_id
 from processes import TIMEOUT, Cluster, eventually
 from python_calls import PATIENT, card, client, connect, endpoints_of, open_card
 
@@ -42,13 +42,6 @@ def replies_held_up(cluster):
 
 def count_threads():
     return len(os.listdir("/proc/self/task"))
-
-
-def test_a_request_with_no_answer_is_unknown_and_its_retry_applies_once(cluster, client, card):
-    payment = new_id()
-    with replies_held_up(cluster), pytest.raises(Unknown, match=payment.hex):
-        client.with_timeout(2).authorize(card, payment, 1)
-    assert client.authorize(card, payment, 1).balance == client.balance(card).balance == 9_999
 
 
 def test_other_threads_run_during_a_wait_and_ctrl_c_ends_it(cluster, client, card):
