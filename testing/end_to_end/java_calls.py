@@ -12,7 +12,19 @@ from pathlib import Path
 from uuid import UUID
 
 import pytest
-from clockwork import Applied, Card, ConnectError, Decision, Hold, Outcome, Position, Posting, Refused, Statement, Unknown
+from clockwork import (
+    Applied,
+    Card,
+    ConnectError,
+    Decision,
+    Hold,
+    Outcome,
+    Position,
+    Posting,
+    Refused,
+    Statement,
+    Unknown,
+)
 from processes import ROOT, TIMEOUT
 
 JAR = os.environ.get("CLOCKWORK_JAR")

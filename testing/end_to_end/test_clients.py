@@ -9,7 +9,18 @@ from datetime import UTC, datetime, timedelta
 from uuid import UUID
 
 import pytest
-from clockwork import Applied, Card, CardKey, Hold, Outcome, Posting, Refused, Statement, Unknown, new_id
+from clockwork import (
+    Applied,
+    Card,
+    CardKey,
+    Hold,
+    Outcome,
+    Posting,
+    Refused,
+    Statement,
+    Unknown,
+    new_id,
+)
 from java_calls import Jvm
 from processes import Cluster, eventually
 from python_calls import connect, open_card
