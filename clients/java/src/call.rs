@@ -1,6 +1,6 @@
 //! Calling the Rust client's methods, by the names that `Client.java` gives them.
 
-use client::{Annotations, Client, Currency, Event, Pending};
+use client::{AccountId, Annotations, Client, Currency, Event, Kind, Pending, Request, RequestId};
 use types::Malformed;
 
 use crate::arguments::Arguments;
@@ -15,12 +15,17 @@ pub fn start(
 ) -> Result<(), Thrown> {
     let (timeout, annotations) = (it.duration()?, it.optional(annotations)?);
     let client = client.with_timeout(timeout);
-    let client = annotations.as_ref().map_or_else(|| client.clone(), |it| client.with_annotations(it));
+    let client = annotations.as_ref().map(|it| client.with_annotations(it)).unwrap_or(client);
     let method = it.text()?;
     if let Some(key) = it.optional(Arguments::signed)? {
         let key = CARD_KEYS.get(key).expect("Java keeps a key until its call has been sent");
         let work = cards::call(client, annotations.unwrap_or_default(), key, method, it)?;
         task::spawn(async move { done(work.await) });
+    } else if method == "authorize" {
+        // The main job does without a future and a task, which are three more allocations for another thread to free.
+        let (account, id) = names(it)?;
+        let request = Request { kind: Kind::AUTHORIZE, id, account, amount: it.number()?, payload: &[] };
+        client.submit(request, move |reply| done(Ending { reply, detail: Detail::Amount, card: None }));
     } else {
         let detail = match method {
             "readProfile" => Detail::Profile,
@@ -35,9 +40,8 @@ pub fn start(
 }
 
 fn of_account(client: &Client, method: &str, it: &mut Arguments) -> Result<Pending, Malformed> {
-    let (account, id) = (it.account()?, it.optional(Arguments::id)?.unwrap_or_default());
+    let (account, id) = names(it)?;
     Ok(match method {
-        "authorize" => client.authorize(account, id, it.number()?),
         "authorizeUpTo" => client.authorize_up_to(account, id, it.number()?),
         "reverse" => client.reverse(account, id),
         "reversePart" => client.reverse_part(account, id, it.number()?),
@@ -75,6 +79,10 @@ fn of_account(client: &Client, method: &str, it: &mut Arguments) -> Result<Pendi
         "readProfile" => client.read_profile(account),
         _ => return Err(Malformed("the Rust client has no such method")),
     })
+}
+
+fn names(it: &mut Arguments) -> Result<(AccountId, RequestId), Malformed> {
+    Ok((it.account()?, it.optional(Arguments::id)?.unwrap_or_default()))
 }
 
 fn annotations<'a>(it: &mut Arguments<'a>) -> Result<Annotations<'a>, Malformed> {
