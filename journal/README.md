@@ -84,6 +84,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [limits-of-a-stolen-key](decisions/limits-of-a-stolen-key.md) | Which of the things that a stolen key can do break a promise. |
 | [card-key](decisions/card-key.md) | Keeping card numbers out of the ledger, and changing the key. |
 | [python](decisions/python.md) | Wrapping the client. |
+| [java](decisions/java.md) | The same for the JVM, and what a call costs there. |
 
 ## Speed
 

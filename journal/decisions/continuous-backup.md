@@ -95,6 +95,23 @@ One run had 80 million accounts for 180 s, with `--follow='--keep 30s'`. Its ser
 
 Ten minutes of load were not run. The replay took 5 s for each GiB of a shard's log, so ten minutes without any new base would add about two minutes. Filling an archive replays the log once more.
 
+### Does the follower's memory grow?
+
+It did, slowly, and nothing had leaked. Each segment is written by a new thread, glibc gives threads up to eight heaps for each core, and each heap stays as large as it has ever been.
+So every burst raised some heap for good. The follower now asks for one heap.
+
+Three followers with `--keep 30s` followed one `dev` cluster of two shards for 15 minutes, under `load --accounts 1000000 --gateways 4 --rate 100000`. They were the test build of e5a609ba, on 32 cores with a load of 140 to 480,
+and differed only in their environment. The figures are `RssAnon` in MiB, from [one run](../data/follower-memory.txt).
+
+| | 43 s | 4 min | 8 min | 15 min | CPU in s |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 54 | 60 | 66 | 70 | 31.5 |
+| **`MALLOC_ARENA_MAX=1`** | 31 | 38 | 35 | 40 | 31.9 |
+| `MALLOC_MMAP_THRESHOLD_=131072`, which gives large buffers back at once | 40 | 42 | 43 | 37 | 33.3 |
+
+The first never fell, and the other two went up and down. We had suspected the catalog, but it forgets a volume's segments when that is closed. It does keep each kept volume's name and summary, in up to three copies and their surveys.
+By arithmetic that is about 1 KB for each volume, or some 20 MB for a week at the peak. So it grows until the backup is as old as `--keep`, and no further. No run was long enough to show that part.
+
 ### A restore on several cores
 
 The first profile, of 8 million accounts and 33 million requests in the dev profile, took 35 s on one core. No function had over 15%, so no single one was worth tuning. Shards are now rebuilt side by side, each folder has a thread that writes
