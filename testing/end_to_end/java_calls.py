@@ -28,6 +28,7 @@ from clockwork import (
 from processes import ROOT, TIMEOUT
 
 JAR = os.environ.get("CLOCKWORK_JAR")
+REMOTE = ROOT / "testing/end_to_end/java/Remote.java"
 ERRORS = {"IllegalArgumentException": ValueError, "IllegalStateException": RuntimeError, "IOException": ConnectError}
 # A small JVM starts sooner on a busy machine. Its own warnings must stay out of the replies.
 SMALL = ["-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:-UsePerfData", "-Xmx256m", "-XX:+DisplayVMOutputToStderr", "-Xlog:disable"]
@@ -81,9 +82,8 @@ def decision_of(outcome, balance, position, node, amount, statement, profile, po
 class Jvm:
     """Runs java/Remote.java. Any number of threads can call it at once."""
 
-    def __init__(self, folder):
-        words = [*compile_java(folder, ROOT / "testing/end_to_end/java/Remote.java"), "Remote"]
-        self.process = subprocess.Popen(words, stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=1, encoding="utf-8")
+    def __init__(self, java):
+        self.process = subprocess.Popen([*java, "Remote"], stdin=subprocess.PIPE, stdout=subprocess.PIPE, bufsize=1, encoding="utf-8")
         self.waiting, self.tickets, self.lock = {}, itertools.count(), threading.Lock()
         threading.Thread(target=self.hand_out, daemon=True).start()
 

@@ -21,7 +21,7 @@ from clockwork import (
     Unknown,
     new_id,
 )
-from java_calls import Jvm
+from java_calls import REMOTE, Jvm, compile_java
 from processes import Cluster, eventually
 from python_calls import connect, open_card
 from test_python import DAY, gist
@@ -37,7 +37,7 @@ def language(request, tmp_path_factory):
     if request.param == "python":
         yield Python
     else:
-        with Jvm(tmp_path_factory.mktemp("classes")) as jvm:
+        with Jvm(compile_java(tmp_path_factory.mktemp("classes"), REMOTE)) as jvm:
             yield jvm
 
 

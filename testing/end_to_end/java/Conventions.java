@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** What only Java's callers can see. test_java.py runs each public method by its name, with assertions on. */
+/** What only Java's callers can see. It runs each method that it is given, on a client of its own, and needs assertions on. */
 public final class Conventions {
     private static final long FUNDS = 1_000_000_000;
     private static final int MOST_OUTSTANDING = 200;
@@ -34,8 +34,11 @@ public final class Conventions {
     }
 
     public static void main(String[] words) throws Exception {
-        // The client is left open, and must not keep the JVM from ending.
-        Conventions.class.getMethod(words[1]).invoke(new Conventions(Path.of(words[0])));
+        // Some clients are left open, and must not keep the JVM from ending.
+        for (String name : List.of(words).subList(1, words.length)) {
+            Conventions.class.getMethod(name).invoke(new Conventions(Path.of(words[0])));
+            System.out.println(name);
+        }
     }
 
     public void idsAreDistinctUuidsOfVersionSeven() {
@@ -93,12 +96,13 @@ public final class Conventions {
         };
         var payers = IntStream.range(0, 4).mapToObj(it -> CompletableFuture.runAsync(payUntilClosed, work -> new Thread(work).start())).toList();
         hasBegun.join();
+        Thread replies = onReplyThread(Thread::currentThread).join();
         List<CompletableFuture<Decision>> own = Stream.generate(this::pay).limit(100).toList();
         client.withCurrency(978).close();
         assert own.stream().allMatch(it -> it.isDone() && it.join().isOk());
         assert payers.stream().allMatch(it -> failureOf(it) instanceof IllegalStateException);
         assert sent.stream().allMatch(it -> it.join().isOk());
-        assert Thread.getAllStackTraces().keySet().stream().noneMatch(it -> it.getName().startsWith("clockwork"));
+        assert !replies.isAlive();
         client.close();
     }
 
