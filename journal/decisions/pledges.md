@@ -70,4 +70,4 @@ The feed, checkpoints and backups do, as before, and so trail an answer by a com
 ## What is left
 
 - A replica whose pledge is wrong stops alone if no other member has a pledge to set against it. That takes bad memory and a crash at once. It joins once another has recorded the entry, or on the operator's word.
-- Entries that come from a witness's saved files, or that a displaced replica fetches for the feed, come without pledges. [`inspect` holds its replay only to records](../bugs/inspect-is-not-held-to-pledges.md). Each matters only if no epoch has recorded those entries since.
+- Entries that come from a witness's saved files, or that a displaced replica fetches for the feed, come without pledges. That matters only if no epoch has recorded those entries since.

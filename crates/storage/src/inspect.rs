@@ -7,7 +7,7 @@ use std::path::Path;
 
 use ledger::{Ledger, Memory};
 use serde::Serialize;
-use types::{Configuration, Digest, Entry, Epoch, Point};
+use types::{Configuration, Decided, Digest, Entry, Epoch, Point, Slot};
 
 use crate::error::{ReadError, survive};
 use crate::folder::{Folder, ROOT};
@@ -70,6 +70,9 @@ pub struct LogReport {
     pub has_torn_tail: bool,
     /// Everything but entries, in the order written.
     pub events: Vec<Event>,
+    /// Those whose place no record in a committed entry has taken.
+    #[serde(skip)]
+    pub pledges: Vec<Decided>,
 }
 
 /// Something that the log tells besides entries.
@@ -219,6 +222,7 @@ impl Report {
                 log.entries += replayed.tail.len() as u64;
                 log.end = replayed.log.end();
                 log.has_torn_tail = replayed.torn.is_some();
+                log.pledges = replayed.log.pledges_after(Slot(0)).collect();
             }
             Err(reason) => self.damage.push(reason),
         }

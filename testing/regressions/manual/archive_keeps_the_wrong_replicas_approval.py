@@ -40,7 +40,11 @@ def attempt(faulty):
     if not CONTROL:
         until(lambda: "diverged" in c.cli("status").stdout, 10) or give_up(f"no alarm was raised, and the payment was {first}")
     time.sleep(3)
-    lists = [c.cli("inspect", f"{c.dir}/{node}", "--accounts", check=True).stdout.splitlines()[1:] for node in c.nodes]
+    runs = {node: c.cli("inspect", f"{c.dir}/{node}", "--accounts") for node in c.nodes}
+    for node, run in runs.items():
+        if run.returncode and not (node == faulty and "differs from the pledge" in run.stderr):
+            give_up(f"inspect failed for {node}: {run.stderr}")
+    lists = [run.stdout.splitlines()[1:] for run in runs.values()]
     for node in c.nodes:
         c.kill(node)
     if lists[0] != lists[1]:

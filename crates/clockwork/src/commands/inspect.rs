@@ -7,7 +7,7 @@ use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use storage::FileDisk;
 use storage::inspect::{self, CheckpointReport, Event, LogReport, Report, Standing, Verify};
 use types::{Configuration, Digest, Entry, Point, Position, ReplicaId, Request, Requests, ShardId, Slot};
@@ -193,12 +193,20 @@ fn list_accounts(folder: &Path, last: Slot) -> anyhow::Result<()> {
     };
     // The runbook needs the list all the more if the replay differs.
     finish_listing(write())?;
-    ledger.differs_with(last_records).map_or(Ok(()), |slot| {
-        Err(anyhow!(
+    if let Some(slot) = ledger.differs_with(last_records.iter().copied()) {
+        bail!(
             "the replay differs: it decides the requests of slot {slot} otherwise than they were answered, so do not rely on \
              this list; see \"A replay differs\" in the runbook"
-        ))
-    })
+        );
+    }
+    // A pledge counts where there is no record. One folder cannot say whether it was answered, or is itself wrong (Rule 4).
+    if let Some(slot) = ledger.differs_with(last_records.into_iter().chain(report.log.pledges)) {
+        bail!(
+            "the replay differs from the pledge of slot {slot}, which may have been answered. Either this host or the node had \
+             faulty memory, so rely on this list only if another replica's is equal; see \"Replicas disagree\" in the runbook"
+        );
+    }
+    Ok(())
 }
 
 fn finish_listing(written: io::Result<()>) -> anyhow::Result<()> {

@@ -88,7 +88,10 @@ fn differences(harness: &Harness, replicas: [NodeId; 2]) -> [Vec<String>; 2] {
         let ends = replicas.map(|node| inspect(node, "--json").json()["log"]["end"]["slot"].as_u64());
         let slot = ends.into_iter().min()??;
         let listings = replicas.map(|node| inspect(node, &format!("--accounts --to {slot}")));
-        listings.iter().all(|ran| ran.code == Some(0)).then_some(listings)
+        // The first has the flipped bit, and may have pledged a result that rests on it.
+        let [faulty, sound] = &listings;
+        let names_pledge = faulty.code == Some(1) && faulty.stderr.contains("differs from the pledge");
+        ((faulty.code == Some(0) || names_pledge) && sound.code == Some(0)).then_some(listings)
     });
     let [first, second] = listings.each_ref().map(|ran| ran.stdout.lines());
     first
