@@ -43,7 +43,7 @@ A prototype of about 150 lines passed all nine cases, where `68c2bb2c` failed ea
 
 **A pause makes a member a listener.** Members that are far apart meet at the later clock, so one monotonic jump could move every shard, and break their order until all had heard. But a jump looks like a pause, after which a member already listens for 50 ms and is followed by nobody. It now steps back meanwhile, and ignores readings from before. With one shard the slots do jump, which only wastes them.
 
-**A cold start guesses late.** The first node adds the time that the wall clocks say has passed. If they were set back, that would reuse slots in which another shard had answered. Idle shards log every 4 s, so with several shards the guess is at least 5 s beyond the log.
+**A cold start guesses late.** The first node adds the time that the wall clocks say has passed. If they were set back, that would reuse slots in which another shard had answered. Idle shards log every 4 s, so with several shards the guess is at least 5 s beyond the log. Leaving that to the first node [was wrong](../bugs/cold-start-without-a-guess.md), and now every replica guesses.
 
 **Followers tell their pacers.** Pacers do not ask the shards below them, so a member's router puts its slot clock into each question. A router on its own is not believed, and no jump goes beyond the year 2408.
 

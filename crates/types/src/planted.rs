@@ -64,6 +64,12 @@ pub enum Bug {
     ClockStaysBehindLog,
     /// Rule 14: after a cold start the slots go on as far as the wall clocks say, even if those were set back.
     GuessByWallClocksAlone,
+    /// Rule 14: after a cold start the other shards leave the guess to the first.
+    OnlyFirstShardGuesses,
+    /// Rule 14: while no member is heard, all follow the first node, although another has guessed further.
+    FollowFirstGuess,
+    /// Rule 14: a node offers to be a member before the others can have heard its guess.
+    JoinRightAfterGuess,
     /// Rule 14: pacers do not learn that a shard which follows them is far ahead.
     PacersIgnoreFollowers,
     /// Rule 5: most clocks are enough for a leap of ledger time.

@@ -51,9 +51,14 @@ impl SlotClock {
         self.anchor.1 + (now - self.anchor.0)
     }
 
+    /// How far it would jump to reach `time`.
+    pub fn short_of(&self, now: Moment, time: UnixTime) -> Duration {
+        time.min(LAST_JUMP) - self.time(now)
+    }
+
     /// Moves the clock on to `time`, if it is short of that.
     pub fn reach(&mut self, now: Moment, time: UnixTime) {
-        self.set(now, self.time(now).max(time.min(LAST_JUMP)));
+        self.set(now, self.time(now) + self.short_of(now, time));
     }
 
     /// Corrects the clock, once in each `period`.

@@ -1,8 +1,9 @@
 //! All that a node keeps about time: whose slot clocks it follows, and what its frames say of the wall clocks.
 //!
 //! The slot clock is steered across shards, since all share one schedule (Rule 14). Members' clocks have the say. While no member
-//! is heard, as when a cluster starts, all follow the first node that they hear, which guesses how far the slots have come. A new
-//! process listens for a while before it offers to be a member, so that shards keep one time from their first answers on.
+//! is heard, as when a cluster starts, each node's log says how far the slots may have come. A clock that is short of that makes a
+//! *guess*, and all follow the first node among those that are furthest on. A process listens for a while after it has set its clock
+//! or guessed, before it offers to be a member, so that shards keep one time from their first answers on.
 //!
 //! Steering goes on without a process that is paused, and a jump of its monotonic clock looks the same. So a member that wakes from
 //! a long pause listens to the others again before it closes a slot or releases an answer, and nobody follows its clock meanwhile.
@@ -44,7 +45,7 @@ pub struct Findings {
 
 pub struct Timekeeper {
     slot_clock: SlotClock,
-    /// When two machines' wall clocks were first heard, and so the slot clock could be set.
+    /// When two machines' wall clocks were first heard, and so the slot clock could be set, or when that last jumped to a guess.
     set_at: Option<Moment>,
     /// Whether it has been a member or heard one. Until then the slot clock is a guess.
     has_met_member: bool,
@@ -98,11 +99,13 @@ impl Timekeeper {
     }
 
     /// Whether it has yet to hear enough of the other shards' clocks to become a member.
-    pub fn is_new_to_other_clocks(&self, cx: &Context) -> bool {
+    pub fn is_new_to_other_clocks(&self, hearing: Hearing<'_>) -> bool {
+        let cx = hearing.cx;
+        let is_listening = |at| cx.since(at) < cx.timing.settle.max(cx.timing.timing_pacers);
         cx.has_other_shards
             && !cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
-            && self.set_at.is_none_or(|at| cx.since(at) < cx.timing.settle.max(cx.timing.timing_pacers))
+            && (self.set_at.is_none_or(is_listening) || self.guess(hearing).is_some())
     }
 
     /// Whether it is a member that has just woken from a long pause.
@@ -323,22 +326,28 @@ impl Timekeeper {
                 .filter(|&it| it - self.schedule_time(now) > FAR && !Bug::ClockStaysBehindLog.is_planted());
             let told = Some(followers_time)
                 .filter(|&it| it - self.steered(now) > FAR && !Bug::PacersIgnoreFollowers.is_planted());
-            self.slot_clock.reach(now.monotonic, logged.max(told).unwrap_or_default());
+            self.slot_clock.reach(now.monotonic, logged.max(told).max(self.guess(hearing)).unwrap_or_default());
+            if !self.has_met_member && self.steered(now) - before > FAR && !Bug::JoinRightAfterGuess.is_planted() {
+                self.set_at = self.set_at.and(Some(cx.awake));
+            }
         }
         if self.steered(now) - before > FAR && !Bug::JumpsCountAsTime.is_planted() {
             self.unbroken_since = now.monotonic;
         }
     }
 
-    /// Steers by the members among those that are `heard`, in their order, or else by the first.
+    /// Steers by the members among those that are `heard`, in their order, or else by the first of those that are furthest on.
     fn follow(&mut self, hearing: Hearing<'_>, heard: &[Vote]) {
         let Hearing { now, cx, is_member, .. } = hearing;
         let members = heard.iter().filter(|vote| vote.is_member).count();
         self.has_met_member |= is_member || members > 0;
-        if members == 0 && heard.first().is_some_and(|first| first.node == cx.config.me) {
-            return self.guess(hearing);
-        }
-        let heard = &heard[..members.max(usize::from(!is_member)).min(heard.len())];
+        let own = self.steered(now);
+        let shown = |vote: &Vote| vote.reading.estimate(now.monotonic).nearest(own);
+        let furthest = heard.iter().map(shown).max().filter(|_| !Bug::FollowFirstGuess.is_planted());
+        let heard = match heard.iter().position(|vote| furthest.unwrap_or_default() - shown(vote) <= FAR) {
+            Some(first) if members == 0 && !is_member => &heard[first..=first],
+            _ => &heard[..members],
+        };
         let estimates: Vec<_> = heard.iter().map(|vote| vote.reading.estimate(now.monotonic)).collect();
         let (all, others) = estimates.split_at(heard.len().min(PACERS));
         let is_follower = heard[..all.len()].iter().all(|vote| vote.shard != cx.shard());
@@ -350,19 +359,22 @@ impl Timekeeper {
         );
     }
 
-    /// For the clock that all follow after a cold start: gets beyond the slots that other shards may have used. Those have had as long as the
-    /// wall clocks say, and may have been a little further on when all stopped. A guess that is too late only wastes slots.
-    fn guess(&mut self, Hearing { now, cx, calendar, logged, .. }: Hearing<'_>) {
+    /// Where its clock must jump to, if it has met no member and is short of the slots that other shards may have used. Those have had as long
+    /// as the wall clocks say, and may have been a little further on when all stopped. A guess that is too late only wastes slots, so it goes
+    /// far enough beyond that to satisfy the other shards' logs too.
+    fn guess(&self, Hearing { now, cx, calendar, logged, .. }: Hearing<'_>) -> Option<UnixTime> {
+        let leaves_it_to_first = Bug::OnlyFirstShardGuesses.is_planted() && cx.shard().0 > 0;
+        if self.has_met_member || self.is_dated || cx.is_witness() || leaves_it_to_first {
+            return None;
+        }
         let last_lead = calendar
             .filter(|it| it.slot_time > UnixTime(0))
             .map_or(0, |it| difference(it.slot_time.0, it.wall.0));
-        let beyond_others =
-            logged.filter(|_| cx.has_other_shards && !Bug::GuessByWallClocksAlone.is_planted());
-        let guess = shifted(self.date(now), last_lead)
-            .max(beyond_others.unwrap_or_default() + Calendar::LONGEST_STEP);
-        if !self.has_met_member && self.wall.is_some() && guess - self.steered(now) > TOLERANCE / 2 {
-            self.slot_clock.reach(now.monotonic, guess);
-        }
+        let by_walls = self.wall.map(|it| shifted(it.time, last_lead));
+        let logged = logged.filter(|_| cx.has_other_shards && !Bug::GuessByWallClocksAlone.is_planted());
+        let used = by_walls.max(logged.map(|it| it + Calendar::LONGEST_STEP))?;
+        let is_short = self.slot_clock.short_of(now.monotonic, used) > TOLERANCE / 2;
+        is_short.then(|| logged.map_or(used, |_| used + Calendar::LONGEST_STEP))
     }
 
     /// Once a slot, for an open replica: returns whether its own wall clock is far ahead of the date that it would log.

@@ -77,7 +77,7 @@ impl Node {
 
     /// Whether it has yet to hear enough of the other shards' clocks to become a member, or to close slots again.
     pub fn is_setting_clock(&self) -> bool {
-        self.timekeeper.is_new_to_other_clocks(&self.cx) || self.is_resetting_clock()
+        self.timekeeper.is_new_to_other_clocks(self.hearing(self.cx.now)) || self.is_resetting_clock()
     }
 
     /// Whether it is a member that has just woken from a long pause.

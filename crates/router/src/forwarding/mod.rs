@@ -574,12 +574,12 @@ impl Forwarder {
     }
 
     /// The slot clocks of the first few members that it hears, in the [order](Grid::rank_of) that all processes share. If
-    /// it hears no member, that of the first node.
+    /// it hears no member, all that it hears, as any may have guessed furthest.
     pub fn slot_clocks(&self) -> impl Iterator<Item = Vote> {
         let heard = || self.pacer_shards.iter().flat_map(|it| self.routes[it.index()].slot_clocks(&self.cx));
         let mut members = heard().filter(|vote| vote.is_member).take(PACERS).peekable();
-        let first = if members.peek().is_none() { heard().next() } else { None };
-        members.chain(first)
+        let others = members.peek().is_none().then(heard);
+        members.chain(others.into_iter().flatten())
     }
 
     /// Replaces `out` with the next datagram to send, and says where to.
