@@ -8,6 +8,7 @@
 //! for which two machines' wall clocks have been wrong. Only a shard's first entry, an operator and dated slots may go beyond that.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use ledger::Calendar;
@@ -128,9 +129,11 @@ impl LedgerTime {
         self.accepted_until = now + ACCEPTANCE_LASTS;
     }
 
-    /// A replica has just closed the slots up to that which begins at `slot_time`.
-    pub fn note_closed(&mut self, now: Duration, shard: ShardId, slot_time: UnixTime) {
-        self.shards.entry(shard).or_default().closed_at.insert(slot_time, now);
+    /// A replica has just closed the slots that begin in this span. One whose clock was ahead may have closed any of them before.
+    pub fn note_closed(&mut self, now: Duration, shard: ShardId, slot_times: RangeInclusive<UnixTime>) {
+        let closed_at = &mut self.shards.entry(shard).or_default().closed_at;
+        closed_at.insert(*slot_times.end(), now);
+        closed_at.range_mut(slot_times).for_each(|(_, at)| *at = now);
     }
 
     /// Takes a replica's `calendar`, which counts if its entry is the newest of the shard.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use protocol::Now;
 use protocol::datagram::{FrameHeader, Header};
-use types::{ArbiterReply, Incarnation, MemberId, NodeId, UnixTime};
+use types::{ArbiterReply, Incarnation, MemberId, NodeId, Slot, UnixTime};
 
 use super::World;
 use super::host::{Host, Pid, Process};
@@ -65,7 +65,8 @@ impl World {
         for core in core.members() {
             let (part, node) = (parts.entry(core.member()).or_default(), pid.node);
             self.checker.time.note_heard(&part.heard);
-            let Some(schedule) = core.configuration().map(|it| it.schedule()) else { continue };
+            let Some(configuration) = core.configuration() else { continue };
+            let schedule = configuration.schedule();
             let (closed, confirmed) = (core.last_closed_slot(), core.last_confirmed_slot());
             let (shard, is_dated) = (core.shard(), core.has_dated_slots());
             if let Some(slot) = confirmed.filter(|_| is_dated && confirmed != part.confirmed) {
@@ -79,7 +80,12 @@ impl World {
                     core.wall_time().unwrap_or(UnixTime(u64::MAX))
                 };
                 part.heard.demand_allowed(|| format!("{node:?} closed slot {slot}"), time)?;
-                self.checker.time.note_closed(self.now, shard, schedule.time_of(slot));
+                let first = part.closed.map_or(configuration.first_slot, Slot::next).min(slot);
+                self.checker.time.note_closed(
+                    self.now,
+                    shard,
+                    schedule.time_of(first)..=schedule.time_of(slot),
+                );
                 if is_dated {
                     self.checker.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
                 }
