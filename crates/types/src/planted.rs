@@ -70,6 +70,12 @@ pub enum Bug {
     FollowFirstGuess,
     /// Rule 14: a node offers to be a member before the others can have heard its guess.
     JoinRightAfterGuess,
+    /// Rule 14: a shard that has just been finalized places requests by the date, although other shards' slots are far beyond it.
+    PlaceByDatedClock,
+    /// Rule 4: a pledge holds back checkpoints even after another replica's has shown it to be wrong.
+    ExcusedPledgeHoldsBack,
+    /// Rule 4: a joiner whose pledge differs from its replay waits for a record that its log has no space for.
+    JoinerInDoubtNeverCopies,
     /// Rule 14: pacers do not learn that a shard which follows them is far ahead.
     PacersIgnoreFollowers,
     /// Rule 5: most clocks are enough for a leap of ledger time.

@@ -15,7 +15,7 @@ use std::time::Duration;
 
 use ledger::Calendar;
 use types::planted::Bug;
-use types::{Moment, ReplicaId, Steadiness, UnixTime};
+use types::{Moment, ReplicaId, Steadiness, UnixTime, Version};
 
 use super::dated::DatedSlots;
 use super::hearing::{Hearing, RECENT_FOR};
@@ -71,6 +71,8 @@ pub struct Timekeeper {
     /// Whether its shard's slots still tell the date, as of the last `advance`.
     is_dated: bool,
     dated: DatedSlots,
+    /// How far the slot clock will jump to meet the members' once it no longer tells the date, as of the last tick.
+    jump_to_come: Duration,
 }
 
 impl Timekeeper {
@@ -91,6 +93,7 @@ impl Timekeeper {
             has_gap: false,
             is_dated: true,
             dated: DatedSlots::new(now.monotonic),
+            jump_to_come: Duration::ZERO,
         }
     }
 
@@ -183,6 +186,13 @@ impl Timekeeper {
     /// The time by which slots are closed.
     pub fn schedule_time(&self, now: Now) -> UnixTime {
         shifted(self.steered(now), now.slot_clock_error.clamp(-MAX_ERROR_NANOS, MAX_ERROR_NANOS))
+    }
+
+    /// The earliest time at which a request may be placed that arrives now. The first entry of a finalized shard must still have a
+    /// dated slot. If other shards' slots have left the date by then, requests wait for the jump that follows it (Rule 14).
+    pub fn time_for_requests(&self, now: Now, version: Version) -> UnixTime {
+        let will_jump = version >= Version::RELEASE_0_5 && !Bug::PlaceByDatedClock.is_planted();
+        self.schedule_time(now) + if will_jump { self.jump_to_come } else { Duration::ZERO }
     }
 
     /// The date that its next frame would give an entry.
@@ -315,8 +325,12 @@ impl Timekeeper {
         }
         heard.sort_unstable_by_key(|vote| (!vote.is_member, vote.shard, cx.grid().rank_of(vote.node)));
         let (before, followers_time) = (self.steered(now), std::mem::take(&mut self.followers_time));
+        self.jump_to_come = Duration::ZERO;
         if self.is_dated {
             self.dated.steer(&mut self.slot_clock, hearing, &heard);
+            let members = heard.iter().filter(|vote| vote.is_member);
+            let leads = members.map(|vote| vote.reading.estimate(now.monotonic).earliest - self.steered(now));
+            self.jump_to_come = leads.filter(|&it| it > FAR).max().unwrap_or_default();
         } else {
             heard.retain(|vote| vote.reading.heard_at >= self.resumed_at);
             self.follow(hearing, &heard);
@@ -326,8 +340,12 @@ impl Timekeeper {
                 .filter(|&it| it - self.schedule_time(now) > FAR && !Bug::ClockStaysBehindLog.is_planted());
             let told = Some(followers_time)
                 .filter(|&it| it - self.steered(now) > FAR && !Bug::PacersIgnoreFollowers.is_planted());
-            self.slot_clock.reach(now.monotonic, logged.max(told).max(self.guess(hearing)).unwrap_or_default());
-            if !self.has_met_member && self.steered(now) - before > FAR && !Bug::JoinRightAfterGuess.is_planted() {
+            self.slot_clock
+                .reach(now.monotonic, logged.max(told).max(self.guess(hearing)).unwrap_or_default());
+            if !self.has_met_member
+                && self.steered(now) - before > FAR
+                && !Bug::JoinRightAfterGuess.is_planted()
+            {
                 self.set_at = self.set_at.and(Some(cx.awake));
             }
         }

@@ -61,7 +61,7 @@ impl Node {
             None => Err(Outcome::UNAVAILABLE),
             // A router would send it again and again if it were `unavailable`, as this replica says that it serves.
             Some(_) if !self.has_space_in_feed_for(&batch) => Err(Outcome::OVERLOADED),
-            Some(configuration) => Ok(configuration.schedule().slot_at(self.schedule_time(now))),
+            Some(configuration) => Ok(self.slot_for_requests(now, configuration)),
         };
         self.requests.accept(&self.cx, origin, batch, slot);
     }

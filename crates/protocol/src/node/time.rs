@@ -153,6 +153,11 @@ impl Node {
         self.timekeeper.schedule_time(now)
     }
 
+    /// The earliest slot for a request that arrives now (Rule 14).
+    pub(super) fn slot_for_requests(&self, now: Now, configuration: &Configuration) -> Slot {
+        configuration.schedule().slot_at(self.timekeeper.time_for_requests(now, configuration.version))
+    }
+
     /// When it next closes a slot.
     pub fn next_tick(&self) -> Moment {
         self.next_tick
@@ -167,7 +172,7 @@ impl Node {
         if let Some(configuration) =
             self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())
         {
-            let shown = configuration.schedule().slot_at(self.schedule_time(now));
+            let shown = self.slot_for_requests(now, configuration);
             self.requests.sequencer.note_clock(shown);
             if self.timekeeper.end_listening(&self.cx) && !Bug::TrustArrivalWhileListening.is_planted() {
                 self.requests.sequencer.put_off_waiting(shown);
