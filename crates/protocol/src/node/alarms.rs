@@ -66,7 +66,7 @@ impl Node {
         if ledger.differs_at() > Some(replica.checkpoints.fingerprint().slot) {
             replica.checkpoints.begin(&self.cx, ledger, &replica.log.file);
         }
-        replica.note_checked(&self.cx, checked, is_displaced);
+        replica.note_checked(&self.cx, checked, is_displaced, matches!(role, Role::Open(_)));
     }
 
     /// A spare's process has other shards' witnesses, which must go on. So its replica only falls silent, as if it had stopped.

@@ -449,7 +449,11 @@ impl Node {
             ShardState::Loaded(LocalCopy::Witness(witness), _) if witness.is_skipping() => {}
             ShardState::Loaded(_, Role::Joiner(_)) if !self.reconfiguration.may_fetch() => {}
             ShardState::Loaded(copy, Role::Joiner(catch_up)) => {
+                let is_stuck = copy.replica().is_some_and(|it| it.is_stuck_in_doubt(cx));
                 match catch_up.advance(cx, copy.log_mut(), configuration, sources) {
+                    Ok(()) if is_stuck => {
+                        catch_up.source().into_iter().for_each(|it| self.give_up_replica(it))
+                    }
                     Ok(()) => {}
                     Err(CatchUpFailure::Fatal(why)) => self.handle_fork(why),
                     Err(CatchUpFailure::TooFarBehind(source)) => self.give_up_replica(source),

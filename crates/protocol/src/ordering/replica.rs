@@ -49,6 +49,8 @@ pub struct Replica {
     checked_at: Moment,
     /// The feed's files and a published checkpoint may go this far.
     storable: Slot,
+    /// Whether those should go further, but its log contradicts its results.
+    is_held_back: bool,
     next_tidying: Moment,
     /// After which slot cuts have dropped how many entries, unless the ledger has undone those.
     dropped: Option<(Slot, usize)>,
@@ -64,6 +66,7 @@ impl Replica {
             checkpoints: Checkpoints::new(checkpoint, replay_from, born_in, resting),
             feed: Feed::new(cx, &ledger, remake),
             is_ledger_slow: false,
+            is_held_back: false,
             next_tidying: cx.awake,
             checked: ledger.recorded_through(),
             checked_at: cx.awake,
@@ -109,8 +112,9 @@ impl Replica {
     ///
     /// A restart mends what bad memory has done, unless that is in the feed's files or a checkpoint. So those wait for the check
     /// too, but not if it may never come: if the log needs their space first, stands still, or `is_given_up`. They wait all the same
-    /// while the log says otherwise, since nothing would be held to that once a checkpoint had passed it.
-    pub fn note_checked(&mut self, cx: &Context, slot: Slot, is_given_up: bool) {
+    /// while the log says otherwise, since nothing would be held to that once a checkpoint had passed it. An open epoch
+    /// `has_judged` the pledges, so one that still differs is wrong itself.
+    pub fn note_checked(&mut self, cx: &Context, slot: Slot, is_given_up: bool, has_judged: bool) {
         let applied = self.ledger.applied().slot;
         if slot.min(applied) > self.checked || self.checked == applied {
             (self.checked, self.checked_at) = (self.checked.max(slot.min(applied)), cx.awake);
@@ -118,17 +122,17 @@ impl Replica {
         let cannot_wait = is_given_up
             || self.log.is_out_of_space()
             || (self.checkpoints.is_under_way() && cx.since(self.checked_at) > cx.timing.hung);
-        let may_store = cannot_wait && !self.is_contradicted(cx);
+        self.is_held_back = cannot_wait && self.is_contradicted(cx, has_judged);
+        let may_store = cannot_wait && !self.is_held_back;
         self.storable = self.storable.max(if may_store { applied } else { self.checked });
     }
 
-    /// Whether a pledge, or a record that it has yet to come to, differs from its results.
-    fn is_contradicted(&self, cx: &Context) -> bool {
-        let (log, trusted) = (&self.log, cx.config.tuning.trust_replay_through);
-        self.ledger.here().is_none_or(|ledger| {
-            ledger.differs_with(log.tail().iter().flat_map(|entry| entry.recorded())) > trusted
-                || ledger.differs_with(log.file.pledges_after(Slot(0))) > trusted
-        })
+    /// Whether a record that it has yet to come to, or else a pledge that no epoch `has_judged`, differs from its results.
+    fn is_contradicted(&self, cx: &Context, has_judged: bool) -> bool {
+        let records = self.log.tail().iter().flat_map(|entry| entry.recorded());
+        let pledges_count = !has_judged || Bug::ExcusedPledgeHoldsBack.is_planted();
+        let words = records.chain(self.log.file.pledges_after(Slot(0)).filter(|_| pledges_count));
+        self.ledger.here().is_none_or(|it| it.differs_with(words) > cx.config.tuning.trust_replay_through)
     }
 
     pub fn has_more_to_apply(&self) -> bool {
@@ -325,7 +329,12 @@ impl Replica {
         self.log.is_out_of_space()
             && self.log.stalled_for(cx) > cx.timing.stall
             && !self.has_more_to_apply()
-            && !self.checkpoints.is_under_way()
+            && (!self.checkpoints.is_under_way() || self.is_held_back)
+    }
+
+    /// Whether it has no space for the record that would settle whether its replay or its pledge is wrong. Only a copy can help.
+    pub fn is_stuck_in_doubt(&self, cx: &Context) -> bool {
+        self.is_held_back && self.awaits_commit_for_space(cx) && !Bug::JoinerInDoubtNeverCopies.is_planted()
     }
 
     /// Pushes back harder the nearer the log is to full, so that checkpoints and joiners can catch up.
