@@ -710,6 +710,35 @@ tests:
               summary: "b has barely the memory for one retry window"
               runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
+  - name: fires for a transfer that does not end, and for an hour after a verdict is lost
+    interval: 1m
+    input_series:
+      - series: clockwork_transfer_oldest_seconds{job="clockwork", instance="a"}
+        values: 0+60x90
+      - series: clockwork_transfer_oldest_seconds{job="clockwork", instance="b"}
+        values: 0.01x90
+      - series: clockwork_transfer_verdicts_lost_total{job="clockwork", instance="a"}
+        values: 0x90
+      - series: clockwork_transfer_verdicts_lost_total{job="clockwork", instance="b"}
+        values: 1x90
+    alert_rule_test:
+      - { alertname: ClockworkTransferStuck, eval_time: 1m, exp_alerts: [] }
+      - alertname: ClockworkTransferStuck
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: a, severity: warning }
+            exp_annotations:
+              summary: "a has a transfer that has been in transit for over a minute"
+              runbook: docs/operating/runbook.md#clockworktransferstuck
+      - alertname: ClockworkTransferVerdictLost
+        eval_time: 4m
+        exp_alerts:
+          - exp_labels: { job: clockwork, instance: b, severity: warning }
+            exp_annotations:
+              summary: "b has ended a transfer without knowing whether its payee got the money"
+              runbook: docs/operating/runbook.md#clockworktransferverdictlost
+      - { alertname: ClockworkTransferVerdictLost, eval_time: 70m, exp_alerts: [] }
+
   - name: fires when 91% is used, but not for 89%
     interval: 15s
     input_series:

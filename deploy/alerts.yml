@@ -283,6 +283,22 @@ groups:
           summary: "{{ $labels.instance }} has barely the memory for one retry window"
           runbook: docs/operating/runbook.md#clockworkidmemoryshort
 
+      - alert: ClockworkTransferStuck
+        expr: clockwork_transfer_oldest_seconds > 60
+        for: 1m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has a transfer that has been in transit for over a minute"
+          runbook: docs/operating/runbook.md#clockworktransferstuck
+
+      - alert: ClockworkTransferVerdictLost
+        # The counter starts with the process, which may well settle the transfer before it is first scraped.
+        expr: clockwork_transfer_verdicts_lost_total > 0 unless clockwork_transfer_verdicts_lost_total offset 1h == clockwork_transfer_verdicts_lost_total
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} has ended a transfer without knowing whether its payee got the money"
+          runbook: docs/operating/runbook.md#clockworktransferverdictlost
+
       - alert: ClockworkAccountMemoryShort
         expr: clockwork_account_memory_bytes > 0.9 * clockwork_account_memory_limit_bytes or clockwork_holds > 0.9 * clockwork_holds_limit
         for: 5m

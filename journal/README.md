@@ -200,6 +200,8 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [tests-without-luck](decisions/tests-without-luck.md) | Tests on real processes without luck |
 | [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
+| [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
+| [reconcile](decisions/reconcile.md) | How does an auditor see that the books balance, and an operator which transfers a loss has cut in half? |
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |
 | [load-while-copying](decisions/load-while-copying.md) | How can a blank replica come back sooner? |
 | [where-a-fault-costs-time](runs/where-a-fault-costs-time.md) | Where does the death of a replica or a router cost its time? |

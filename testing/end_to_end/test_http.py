@@ -34,6 +34,24 @@ def test_the_ends_of_64_bits_come_back_exactly(curl):
     assert curl.decide("POST", account, "/authorizations", {"amount": str(2**63 - 1)})["balance"] == least
 
 
+def test_a_transfer_has_both_sides_or_neither(curl):
+    payer, payee, in_dollars, key = curl.open(100), curl.open(0), curl.open(0, currency=840), new_key()
+
+    def transfer(to, amount, key=None):
+        answer = curl.decide("POST", payer, "/transfers", {"to": to, "amount": amount, "currency": 978}, key)
+        return answer["outcome"], answer["balance"]
+
+    assert [transfer(payee, 60, key), transfer(payee, 60, key)] == [("ok", "40")] * 2
+    assert transfer(payee, 41) == ("insufficient_funds", "40")
+    assert transfer(in_dollars, 40) == ("payee_has_other_currency", "40")
+    path = f"/v1/accounts/{payer}/transfers"
+    assert_refused(curl.call("POST", path, {"amount": 1}, new_key()), 400, "invalid", "missing field `to`")
+    assert_refused(curl.call("POST", path, {"to": "x", "amount": 1}, new_key()), 400, "invalid", "to: ")
+    assert_refused(curl.call("POST", path, {"to": payer, "amount": 1}, new_key()), 409, "invalid", "`to` is the payer")
+    assert_refused(curl.call("POST", path, {"to": in_dollars, "amount": 60}, key), 409, "id_conflict")
+    assert [curl.balance(account) for account in (payer, payee, in_dollars)] == [40, 60, 0]
+
+
 def test_each_control_has_its_decline(curl, card):
     def pay(amount):
         return curl.decide("POST", card, "/authorizations", {"amount": amount})["outcome"]

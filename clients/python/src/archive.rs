@@ -40,7 +40,12 @@ impl Archive {
     ) -> PyResult<(Option<Record>, Vec<Record>, bool, Times)> {
         let history = self.look(python, move |archive| archive.history(AccountId(account), RequestId(id)))?;
         let reversals = history.reversals().map(Record::from).collect();
-        Ok((history.original().map(Record::from), reversals, history.is_reversed(), times(history.coverage)))
+        Ok((
+            history.original().map(|it| Record::from(&history.as_it_stands(it))),
+            reversals,
+            history.is_reversed(),
+            times(history.coverage),
+        ))
     }
 
     /// One page, and where the next begins. `within` is in Unix nanoseconds.
@@ -122,6 +127,7 @@ struct Record {
     merchant: String,
     author: String,
     on_behalf_of: String,
+    counterparty: Option<u64>,
 }
 
 impl From<&Change> for Record {
@@ -146,6 +152,7 @@ impl From<&Change> for Record {
             merchant: annotations.merchant.into(),
             author: annotations.author.into(),
             on_behalf_of: annotations.on_behalf_of.into(),
+            counterparty: change.counterparty().map(|it| it.0),
         }
     }
 }

@@ -152,6 +152,7 @@ fn call(
         "authorize_up_to" => client.authorize_up_to(account, id, argument!(0)),
         "reverse" => client.reverse(account, id),
         "credit" => client.credit(account, id, argument!(0)),
+        "transfer" => client.transfer(account, id, AccountId(argument!(0)), argument!(1)),
         "place_hold" => client.place_hold(account, id, argument!(0), argument!(1)),
         "place_hold_up_to" => client.place_hold_up_to(account, id, argument!(0), argument!(1)),
         "increase_hold" => client.increase_hold(account, id, RequestId(argument!(0)), argument!(1)),

@@ -1,4 +1,4 @@
-//! An operator's tools: backup, restore and migration, the import of accounts and cards, clearing, and the doctor.
+//! An operator's tools: backup, restore and migration, the import of accounts and cards, clearing, reconciling, and the doctor.
 
 pub mod backup;
 pub mod bulk;
@@ -8,3 +8,4 @@ pub mod exceptions;
 pub mod import;
 pub mod link;
 pub mod migrate;
+pub mod reconcile;

@@ -48,7 +48,7 @@ pub struct Archive {
 /// All that the archive has under one account and ID.
 #[derive(Clone, Debug)]
 pub struct History {
-    /// In order: the request's first decision, and its reversals.
+    /// In order: the request's first decision, its reversals, and the end of a transfer.
     pub changes: Vec<Change>,
     /// When anything else under this ID cannot have been decided.
     pub coverage: Coverage,
@@ -64,7 +64,7 @@ impl History {
         let sum = |of: fn(&Change) -> i64| record.iter().map(|change| i128::from(of(change))).sum::<i128>();
         let posted = sum(|it| it.posted_change);
         let held = posted - sum(|it| it.available_change) + sum(|it| it.arrears_change);
-        record.retain(|change| change.id == id && change.is_decision());
+        record.retain(|change| change.id == id && (change.is_decision() || change.kind.is_errand()));
         Self { changes: record, coverage, has_money_standing: posted != 0 || held > 0 }
     }
 
@@ -73,8 +73,14 @@ impl History {
         let overrules = |it: &&Change| {
             matches!(it.kind, Kind::OVERRULE_DEBIT | Kind::OVERRULE_HOLD) && it.outcome == Outcome::OK
         };
-        let is_own = |it: &&Change| !is_reversal(it) && !it.kind.is_follow_up();
+        let is_own = |it: &&Change| !is_reversal(it) && !it.kind.is_follow_up() && it.is_decision();
         self.changes.iter().rfind(overrules).or_else(|| self.changes.iter().find(is_own))
+    }
+
+    /// The `original` as a lookup shows it. A transfer that was debited has the outcome of its end, or else `in_transit`.
+    pub fn as_it_stands(&self, original: &Change) -> Change {
+        let outcome = original.end_among(&self.changes).map_or(Outcome::IN_TRANSIT, |it| it.outcome);
+        Change { outcome, ..original.clone() }
     }
 
     /// Its reversals, in part or in full, with those that were declined.

@@ -1,16 +1,17 @@
 //! The archive as one manifest lists it, and lookups by ID in that.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 use std::sync::Arc;
 
 use client::Decision;
 use client::feed::{Change, FeedPosition};
-use types::{AccountId, Branch, Lineage, RequestId, ShardId, Slot, UnixTime};
+use types::{AccountId, Branch, ClusterId, Lineage, RequestId, ShardId, Slot, UnixTime};
 
 use crate::cache::Cache;
 use crate::deadline::Deadline;
-use crate::entry::{Entry, Extent, Role, Visited, walk};
+use crate::entry::{Entry, Extent, Role, Span, Visited, walk};
 use crate::index::{self, IndexFile, Key};
+use crate::lookup::THREADS;
 use crate::manifest::{List, Manifest};
 use crate::table::{Filter, MOST_NAMESAKES, Table};
 use crate::transactions::NewestFirst;
@@ -55,6 +56,8 @@ impl View<'_> {
             records[index].push(change);
         }
         for record in &mut records {
+            // A transfer's ID is its payer's, and the payee may use the same for a request of its own.
+            record.retain(|change: &Change| change.kind != types::Kind::DELIVER);
             // The index and a run with an earlier format's changes may both have it. Only the index has a reversal's hold.
             record.sort_by_key(|change: &Change| (change.position, change.hold.is_none()));
             record.dedup_by_key(|change| change.position);
@@ -123,15 +126,58 @@ impl View<'_> {
     pub fn for_each_change(&self, times: Range<UnixTime>, mut take: impl FnMut(&Change)) -> Result<()> {
         // The newest runs are those that a writer will soon replace.
         for run in NewestFirst::new(self, |it: &Extent| it.times.0 < times.end && times.start <= it.times.1) {
-            let run = run?;
-            let sieve = self.manifest.sieve(&run);
-            Table::of(&self.archive.place, &run, &sieve)?.for_each(|change| {
-                if times.contains(&change.time) && sieve.keeps(&change) {
-                    take(&change);
-                }
-            })?;
+            self.for_each_in(&run?, |change| times.contains(&change.time), &mut take)?;
         }
         Ok(())
+    }
+
+    /// Has `note` sum up the changes of these `slots`, each once. It reads several files at once, each into a sum of its own, and gives
+    /// those to `take`, newest first, with about how many changes are left.
+    pub fn fold_changes<T: Default + Send>(
+        &self,
+        slots: RangeInclusive<Slot>,
+        note: impl Fn(&mut T, &Change) + Sync,
+        mut take: impl FnMut(T, u64),
+    ) -> Result<()> {
+        let is_wanted = |it: &Extent| it.slots.overlaps(Span(*slots.start(), *slots.end()));
+        let runs: Vec<_> = NewestFirst::new(self, is_wanted).collect::<Result<_>>()?;
+        let fold = |run: &Entry| {
+            let (mut sum, is_kept) = (T::default(), |it: &Change| slots.contains(&it.position.slot));
+            self.for_each_in(run, is_kept, |change| note(&mut sum, change)).map(|()| sum)
+        };
+        let mut left = runs.iter().map(|run| run.extent.records).fold(0, u64::saturating_add);
+        for wave in runs.chunks(THREADS) {
+            for (run, sum) in wave.iter().zip(self.archive.in_parallel(wave, fold)?) {
+                left = left.saturating_sub(run.extent.records);
+                take(sum, left);
+            }
+        }
+        Ok(())
+    }
+
+    fn for_each_in(
+        &self,
+        run: &Entry,
+        is_wanted: impl Fn(&Change) -> bool,
+        mut take: impl FnMut(&Change),
+    ) -> Result<()> {
+        let sieve = self.manifest.sieve(run);
+        Table::of(&self.archive.place, run, &sieve)?.for_each(|change| {
+            if is_wanted(&change) && sieve.keeps(&change) {
+                take(&change);
+            }
+        })
+    }
+
+    /// No change from this `time` on has an earlier slot.
+    pub fn first_slot_from(&self, time: UnixTime) -> Result<Slot> {
+        let mut runs = NewestFirst::new(self, |it: &Extent| time <= it.times.1);
+        runs.try_fold(Slot::NEVER, |first, run| Ok(run?.extent.slots.0.min(first)))
+    }
+
+    /// The slot up to which it follows the history of `cluster`, if that is its own or one that this was restored from.
+    pub fn reach_in(&self, cluster: ClusterId) -> Option<Slot> {
+        self.manifest.reach_in(cluster)
     }
 
     /// Each file that may have some of `keys`, which are sorted, and which of them.

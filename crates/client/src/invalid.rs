@@ -18,6 +18,10 @@ pub fn why_invalid(request: &Request<'_>) -> String {
         _ if Event::parse(&request).is_some_and(|it| it.lacks_step_or_reference()) => {
             "a row needs a step, and its acquirer reference number as its `digest`".into()
         }
+        (Kind::TRANSFER, Some(to)) if to.cast_unsigned() == request.account.0 => {
+            "`to` is the payer; a transfer needs two accounts".into()
+        }
+
         _ if request.is_valid_under(RulesVersion::CURRENT) => {
             "the time in its ID is over 60 s ahead of the ledger's; check the sender's clock".into()
         }

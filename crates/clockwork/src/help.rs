@@ -14,6 +14,7 @@ const GROUPS: &[(&str, &[&str])] = &[
             "post",
             "refund",
             "credit",
+            "transfer",
             "reverse",
             "balance",
             "profile",
@@ -24,7 +25,10 @@ const GROUPS: &[(&str, &[&str])] = &[
             "statement",
         ],
     ),
-    ("For the back office", &["import", "clear", "exceptions", "resolve", "feed", "archive", "lookup"]),
+    (
+        "For the back office",
+        &["import", "clear", "exceptions", "resolve", "reconcile", "feed", "archive", "lookup"],
+    ),
     ("For operators: setting up", &["init", "doctor", "certificate", "migrate", "completions"]),
     ("For operators: the processes of a cluster", &["node", "spare", "router", "arbiter", "edge"]),
     (
@@ -48,7 +52,17 @@ const GROUPS: &[(&str, &[&str])] = &[
     ("For operators: after a disaster", &["inspect", "restore", "recover"]),
     (
         "For testers (not in a production build)",
-        &["load", "merge", "check", "fault", "chaos", "bench", "bench-edge", "bench-scale"],
+        &[
+            "load",
+            "merge",
+            "check",
+            "fault",
+            "chaos",
+            "bench",
+            "bench-edge",
+            "bench-scale",
+            "bench-transfers",
+        ],
     ),
 ];
 

@@ -23,10 +23,10 @@ use std::process::ExitCode;
 use clap::{CommandFactory, FromArgMatches, Parser};
 use commands::{
     arbiter, archive, backup, certificate, change, clear, completions, dev, doctor, edge, exceptions, feed,
-    import, init, inspect, lookup, migrate, node, recover, request, resolve, restore, status,
+    import, init, inspect, lookup, migrate, node, reconcile, recover, request, resolve, restore, status,
 };
 #[cfg(feature = "rigs")]
-use commands::{bench, bench_edge, bench_scale, demo, fault};
+use commands::{bench, bench_edge, bench_scale, bench_transfers, demo, fault};
 use hangup::Hangup;
 use server::admin::survey;
 
@@ -78,6 +78,8 @@ enum Command {
     Exceptions(exceptions::Args),
     /// Apply or dismiss an exception, once
     Resolve(resolve::Args),
+    /// Prove that the books balance, and list the transfers that have only one side
+    Reconcile(reconcile::Args),
     /// Send a trace or generated traffic, and report the latency
     #[cfg(feature = "rigs")]
     Load(load::command::Args),
@@ -102,6 +104,9 @@ enum Command {
     /// Run 1,000 processes of its own under load and faults, and check the answers
     #[cfg(feature = "rigs")]
     BenchScale(bench_scale::Args),
+    /// Measure transfers between the shards of a cluster of its own, and check the money
+    #[cfg(feature = "rigs")]
+    BenchTransfers(bench_transfers::Args),
     /// Take an online backup, or verify one
     Backup(backup::Args),
     /// Make a new cluster out of a backup
@@ -160,7 +165,7 @@ fn expect_output(code: ExitCode) -> anyhow::Result<ExitCode> {
 
 fn run(command: Command) -> anyhow::Result<ExitCode> {
     #[cfg(feature = "rigs")]
-    if let Command::Load(_) | Command::Bench(_) = command {
+    if let Command::Load(_) | Command::Bench(_) | Command::BenchTransfers(_) = command {
         // The load's page faults would be counted as the cluster's latency.
         net::host::keep_freed_memory();
     }
@@ -203,7 +208,10 @@ fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::BenchEdge(args) => bench_edge::run(&args),
         #[cfg(feature = "rigs")]
         Command::BenchScale(args) => bench_scale::run(&args),
+        #[cfg(feature = "rigs")]
+        Command::BenchTransfers(args) => bench_transfers::run(&args),
         Command::Backup(args) => backup::run(&args),
+        Command::Reconcile(args) => reconcile::run(&args),
         Command::Restore(args) => restore::run(&args),
         Command::Migrate(args) => migrate::run(&args),
         Command::Inspect(args) => inspect::run(&args),

@@ -48,6 +48,8 @@ pub enum PartKey {
     Budgets = -1,
     /// The events that a person has resolved. Every snapshot writes them all.
     Resolutions(u32) = 3,
+    /// Debts and receipts. Every snapshot writes them all.
+    Transfers(u32),
 }
 
 /// A ledger at one slot: everything small, and the list of the parts that hold the rest.
@@ -176,7 +178,7 @@ pub type Sum = std::num::Wrapping<u64>;
 /// The digests of the three kinds of parts.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Sums {
-    /// With their resolutions.
+    /// With their resolutions and transfers.
     pub accounts: Sum,
     pub profiles: Sum,
     pub pages: Sum,

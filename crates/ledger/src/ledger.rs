@@ -19,9 +19,9 @@ use crate::image::{Sums, Totals, budgets_part, digest_with};
 use crate::region::BATCH;
 use crate::rules::State;
 use crate::self_check::Checked;
-use crate::trail::{Notes, Trail};
+use crate::trail::{Balances, Notes, Trail};
 use crate::undo::UndoStep;
-use crate::{Calendar, Damage, Image, Memory, OutOfMemory, PartKey, SnapshotStep};
+use crate::{Calendar, Damage, Image, Memory, OutOfMemory, PartKey, SnapshotStep, TransferStats, Transfers};
 
 /// A snapshot takes about 9 bytes for an account. With this much in commands between two snapshots, that comes to 3 bytes for
 /// each, and a restart replays under three for an account. An annex is charged about four times what it writes.
@@ -56,6 +56,9 @@ pub struct Stats {
     /// See [`Ledger::holes`].
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub holes: Vec<Range<u64>>,
+    /// Its debts and receipts.
+    #[serde(default, skip_serializing_if = "TransferStats::is_default")]
+    pub transfers: TransferStats,
 }
 
 /// Where a ledger stands after an entry.
@@ -574,10 +577,11 @@ impl Ledger {
         (0..undone).for_each(|_| self.state.undo_step(UndoStep::Undo));
         self.drop_what_was_undone();
         while self.tidy() {}
-        let State { accounts, profiles, idempotency_table, resolutions, .. } = &mut self.state;
+        let State { accounts, profiles, idempotency_table, resolutions, transfers, .. } = &mut self.state;
         for key in std::mem::take(&mut self.corrupt) {
             match key {
-                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Resolutions(_) => {}
+                PartKey::Accounts(_) | PartKey::Budgets | PartKey::Resolutions(_) | PartKey::Transfers(_) => {
+                }
                 PartKey::Profiles(part) => profiles.give_up_part(part),
                 PartKey::IdempotencyTable(page) => idempotency_table.pages.give_up_part(page),
             }
@@ -585,6 +589,7 @@ impl Ledger {
         accounts.begin_snapshot(part_bytes);
         profiles.begin_snapshot(part_bytes);
         resolutions.begin_snapshot(part_bytes);
+        transfers.begin_snapshot(part_bytes);
         idempotency_table.pages.begin_snapshot();
         let (applied, applied_epoch) = (self.applied(), self.applied_epoch());
         let (totals, lineage) = (self.totals(), Box::new(self.applied.end.lineage));
@@ -602,13 +607,19 @@ impl Ledger {
             return SnapshotStep::Part(budgets_part(budgets));
         }
         let State {
-            accounts, profiles, resolutions, idempotency_table: IdempotencyTable { pages, .. }, ..
+            accounts,
+            profiles,
+            transfers,
+            resolutions,
+            idempotency_table: IdempotencyTable { pages, .. },
+            ..
         } = &mut self.state;
         if let Some(part) = accounts
             .take_part()
             .or_else(|| profiles.take_part())
             .or_else(|| pages.take_part())
             .or_else(|| resolutions.take_part())
+            .or_else(|| transfers.take_part())
         {
             return SnapshotStep::Part(part);
         }
@@ -616,6 +627,7 @@ impl Ledger {
         if (!pages.is_urgent() && (accounts.step_snapshot() || profiles.step_snapshot()))
             || pages.step_snapshot()
             || resolutions.step_snapshot()
+            || transfers.step_snapshot()
         {
             return SnapshotStep::Working;
         }
@@ -623,7 +635,7 @@ impl Ledger {
     }
 
     fn finish_snapshot(&mut self) -> Result<Image, Damage> {
-        let State { accounts, profiles, resolutions, idempotency_table, .. } = &mut self.state;
+        let State { accounts, profiles, resolutions, transfers, idempotency_table, .. } = &mut self.state;
         let begun = self.snapshot.take().expect("a snapshot is begun before it is polled");
         let Begun { mut image, budgets, is_sound } = Begun::clone(&begun);
         let mut sums = Sums {
@@ -632,6 +644,7 @@ impl Ledger {
             pages: idempotency_table.pages.finish_snapshot(&mut image.parts)?,
         };
         sums.accounts += resolutions.finish_snapshot(&mut image.parts)?;
+        sums.accounts += transfers.finish_snapshot(&mut image.parts)?;
         Damage::unless(is_sound && begun.is_sound(), "budgets or totals")?;
         image.digest = image.totals.digest(sums);
         image.digest = digest_with(image.digest, budgets, image.scope.as_deref(), &image.holes);
@@ -663,7 +676,20 @@ impl Ledger {
             horizon_millis: idempotency_table.horizon_millis(),
             calendar: self.calendar(),
             holes: self.holes(),
+            transfers: self.state.transfers.stats(),
         }
+    }
+
+    /// Every account, in no order. After a split it may have some of the other half's too.
+    pub fn balances(&self) -> impl Iterator<Item = (types::AccountId, Option<types::Currency>, Balances)> {
+        let accounts = &self.state.accounts;
+        let holders = accounts.iter().filter(|it| !it.is_card());
+        holders.map(|it| (it.number(), it.currency(), accounts.annexes().balances(it)))
+    }
+
+    /// Its debts and receipts, with whatever is applied speculatively.
+    pub fn transfers(&self) -> &Transfers {
+        &self.state.transfers
     }
 
     /// How much space it has for new IDs at about the ledger time `now`, unless that is plenty. This changes no state.
@@ -681,7 +707,7 @@ impl Ledger {
     pub fn state_digest(&self) -> Digest {
         let State { accounts, profiles, idempotency_table, .. } = &self.state;
         let sums = Sums {
-            accounts: accounts.sum() + self.state.resolutions.sum(),
+            accounts: accounts.sum() + self.state.resolutions.sum() + self.state.transfers.sum(),
             profiles: profiles.sum(),
             pages: idempotency_table.pages.sum(),
         };

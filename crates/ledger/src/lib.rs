@@ -41,6 +41,7 @@ mod self_check;
 mod tally;
 mod tidying;
 mod trail;
+mod transfers;
 mod undo;
 
 pub use accounts::ACCOUNT_BYTES;
@@ -56,4 +57,5 @@ pub use profiles::LABEL_BYTES;
 pub use resharder::{Misfit, Resharder};
 pub use resolutions::RESOLUTION_BYTES;
 pub use self_check::{Damage, check_of};
-pub use trail::Trail;
+pub use trail::{Balances, Trail};
+pub use transfers::{TransferStats, Transfers};

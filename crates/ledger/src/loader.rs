@@ -84,6 +84,7 @@ impl Loader {
             PartKey::Accounts(_) => self.sums.accounts += state.accounts.load(bytes)?,
             PartKey::Profiles(part) => load_profiles(state, part, bytes)?,
             PartKey::Resolutions(_) => state.resolutions.load(bytes)?,
+            PartKey::Transfers(_) => state.transfers.load(bytes)?,
             PartKey::IdempotencyTable(page) => {
                 self.sums.pages += state.idempotency_table.load(&state.hash_key, page, bytes)?
             }
@@ -96,12 +97,13 @@ impl Loader {
         if self.awaited.len() > 0 {
             return Err(Malformed("a part of the checkpoint is missing").into());
         }
-        self.sums.accounts += self.ledger.state.resolutions.sum();
+        self.sums.accounts += self.ledger.state.resolutions.sum() + self.ledger.state.transfers.sum();
         let sums = Sums { profiles: self.ledger.state.profiles.sum(), ..self.sums };
         if self.ledger.digest_of(sums) != self.digest {
             return Err(Malformed("the checkpoint's parts do not have its digest").into());
         }
         self.ledger.state.accounts.finish_loading();
+        self.ledger.state.transfers.finish_loading();
         Ok(self.ledger)
     }
 }

@@ -1,7 +1,7 @@
 //! Builds a shard of a new cluster out of the shards of an old one.
 //!
 //! Whatever a request can touch belongs to one account, so it moves with that account: the balance, holds,
-//! controls, profile and resolutions, and every entry of the idempotency table.
+//! controls, profile, resolutions, debts and receipts, and every entry of the idempotency table.
 //!
 //! Every shard has the dismissals of unknown cards. Only the calendar, the horizon and the holes belong to one shard. An ID that any of the
 //! old shards had forgotten may have been applied, so the new shard starts from the latest of their horizons, and has all their holes.
@@ -117,6 +117,7 @@ impl Resharder {
                 new.resolutions.add(*it);
             }
         }
+        new.transfers.take_from(&old.transfers, buckets, wanted);
         // Copies give way only now, as the order of the accounts is no part of the old shard's state.
         new.make_room(0, 0);
         new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;

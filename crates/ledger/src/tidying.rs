@@ -72,6 +72,7 @@ impl State {
         }
         self.accounts.narrow(scope.buckets);
         self.profiles.narrow(&scope);
+        self.transfers.narrow(scope.buckets);
         self.resolutions
             .narrow(|it| self.accounts.is_own(self.accounts.key(it.account)) || it.is_for_all(self.rules));
         self.scope.set(Some(scope));

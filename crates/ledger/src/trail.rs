@@ -5,9 +5,9 @@
 
 use types::feed::{Block, BlockHeader, BlockWriter, Change, Detail, FeedPosition};
 use types::{
-    AccountId, Annotations, Answer, Class, EncodedAnnotations, Entry, Event, Exception, Fact, HashKey, Kind,
-    Outcome, Point, Position, ProfileKey, Reader, Request, RequestId, Requests, Resolution, Resolving,
-    ResolvingMode, Results, ShardId, Slot, Unwrapped,
+    AccountId, Annotations, Answer, Class, Currency, EncodedAnnotations, Entry, Errand, Event, Exception,
+    Fact, HashKey, Instruction, Kind, Outcome, Point, Position, ProfileKey, Reader, Request, RequestId,
+    Requests, Resolution, Resolving, ResolvingMode, Results, ShardId, Slot, Unwrapped,
 };
 
 use crate::annex::Day;
@@ -27,19 +27,31 @@ pub struct Expiry {
 /// An account's three sums, or what something added to them.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Balances {
+    /// What may be spent.
     pub available: i64,
+    /// What is settled. Holds leave it alone.
     pub posted: i64,
+    /// What postings have taken beyond the limit.
     pub arrears: i64,
 }
 
 impl Balances {
-    pub fn since(self, before: Self) -> Self {
+    pub(crate) fn since(self, before: Self) -> Self {
         Self {
             available: self.available - before.available,
             posted: self.posted - before.posted,
             arrears: self.arrears - before.arrears,
         }
     }
+}
+
+/// What a step of a transfer has done to its account.
+#[derive(Clone, Copy, Debug)]
+pub struct Moved {
+    pub outcome: Outcome,
+    pub currency: Option<Currency>,
+    pub effect: Balances,
+    pub balance: i64,
 }
 
 /// What one entry's answers do not tell.
@@ -60,6 +72,8 @@ pub struct Notes {
     pub events: Vec<(Fact, Balances, bool)>,
     /// For each resolution whose remedy was decided in its place, in order, the encoded request of that.
     pub remedies: Vec<(Position, Vec<u8>)>,
+    /// For each debit of a transfer, each first delivery and each settling, in order. A debit has its effect among `effects`.
+    pub transfers: Vec<(Position, Moved)>,
 }
 
 /// An entry, and what the ledger made of it.
@@ -171,6 +185,12 @@ impl Trail {
                             ));
                         }
                     }
+                    (kind, _) if kind == Kind::TRANSFER || kind.is_errand() => {
+                        let answer = Answer { position: position(index), ..answer };
+                        self.transfer_step(request, (answer, is_first), &mut effects)
+                            .into_iter()
+                            .for_each(sink)
+                    }
                     (Kind::RAISE_BUDGETS, _) | (_, false) => {}
                     (kind, true) if kind.is_read() => {}
                     (_, true) => sink(self.any_decision(request, &answer, &mut effects)),
@@ -273,6 +293,34 @@ impl Trail {
             detail: Some(Box::new(Detail::Exception(exception))),
             ..with_effect(usual, Balances::default())
         }
+    }
+
+    /// A debit is answered `in_transit`, and an errand alike however often it comes. So the notes tell which have done anything.
+    fn transfer_step(
+        &self,
+        request: Request,
+        (answer, is_first): (Answer, bool),
+        effects: &mut impl Iterator<Item = Balances>,
+    ) -> Option<Change> {
+        let moved = noted_at(&self.notes.transfers, answer.position);
+        let answer = moved.map_or(answer, |it| Answer { outcome: it.outcome, balance: it.balance, ..answer });
+        let (counterparty, debited) = match Errand::parse(&request) {
+            Some(Errand::Deliver(it, _)) => (it.payer, it.debited),
+            Some(Errand::Settle { transfer, .. }) => (transfer.payee, transfer.debited),
+            _ => match Instruction::parse(&request.unwrapped()?.request)? {
+                Instruction::Transfer { to, .. } => (to, self.slot()),
+                _ => return None,
+            },
+        };
+        let change = match moved {
+            Some(Moved { currency, effect, .. }) if request.kind.is_errand() => Change {
+                annotations: EncodedAnnotations::new(&Annotations { currency, ..Annotations::default() }),
+                ..with_effect(self.authorization(&request, &answer), effect)
+            },
+            None if request.kind.is_errand() || !is_first => return None,
+            _ => self.any_decision(request, &answer, effects),
+        };
+        Some(Change { detail: Some(Box::new(Detail::Transfer { counterparty, debited })), ..change })
     }
 
     fn remedy_at(&self, position: Position) -> Option<Request<'_>> {

@@ -119,6 +119,49 @@ impl<T: Clone> DerefMut for Value<T> {
     }
 }
 
+/// Something that most entries leave alone. They cost it only a count, as its records are opened by its next change.
+pub struct Seldom<T> {
+    inner: T,
+    pass_on: fn(&mut T, UndoStep),
+    /// How many of the oldest entries it has records for, and how many follow them.
+    open: usize,
+    unopened: usize,
+}
+
+impl<T> Seldom<T> {
+    pub fn new(inner: T, pass_on: fn(&mut T, UndoStep)) -> Self {
+        Self { inner, pass_on, open: 0, unopened: 0 }
+    }
+
+    pub fn undo_step(&mut self, undo_step: UndoStep) {
+        match (undo_step, self.open, self.unopened) {
+            (UndoStep::Begin, ..) => self.unopened += 1,
+            (UndoStep::Keep, 0, _) | (UndoStep::Undo, _, 1..) => self.unopened = self.unopened.strict_sub(1),
+            _ => {
+                self.open = self.open.strict_sub(1);
+                (self.pass_on)(&mut self.inner, undo_step);
+            }
+        }
+    }
+}
+
+impl<T> Deref for Seldom<T> {
+    type Target = T;
+
+    #[inline]
+    fn deref(&self) -> &T {
+        &self.inner
+    }
+}
+
+impl<T> DerefMut for Seldom<T> {
+    fn deref_mut(&mut self) -> &mut T {
+        (0..self.unopened).for_each(|_| (self.pass_on)(&mut self.inner, UndoStep::Begin));
+        self.open += std::mem::take(&mut self.unopened);
+        &mut self.inner
+    }
+}
+
 /// An ordered map, which saves each pair that changes.
 pub struct Map<K, V> {
     map: BTreeMap<K, V>,
@@ -128,6 +171,16 @@ pub struct Map<K, V> {
 impl<K: Ord + Copy, V: Clone> Map<K, V> {
     pub fn new() -> Self {
         Self { map: BTreeMap::new(), saved: Saved::default() }
+    }
+
+    /// Returns what the key had.
+    pub fn replace(&mut self, key: K, value: Option<V>) -> Option<V> {
+        let before = match value {
+            Some(value) => self.map.insert(key, value),
+            None => self.map.remove(&key),
+        };
+        self.saved.save(|| (key, before.clone()));
+        before
     }
 
     pub fn insert(&mut self, key: K, value: V) {

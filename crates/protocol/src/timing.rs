@@ -185,6 +185,13 @@ pub struct Timing {
     pub ping_for_clock: Duration,
     /// It listens at least for as long as it takes to time the way to its pacers, which it can ask only once in a round (12 ms).
     pub timing_pacers: Duration,
+
+    /// A courier repeats the errands that have failed this often (5 ms).
+    pub errand_again: Duration,
+    /// While its shard has receipts, it asks their payers' shards about their debts this often (50 ms).
+    pub ask_for_debts: Duration,
+    /// A replica other than the first delivers the debts that have lasted this long (500 ms).
+    pub lingering_debt: Duration,
 }
 
 impl Timing {
@@ -288,6 +295,9 @@ impl Timing {
             ping_again: slot * 10,
             ping_for_clock: slot * 2,
             timing_pacers: slot * 12 * slots_in_a_round,
+            errand_again: slot * 5,
+            ask_for_debts: slot * 50,
+            lingering_debt: slot * 500,
         }
     }
 }

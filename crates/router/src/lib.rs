@@ -27,6 +27,7 @@ mod connection;
 mod connection_limits;
 mod connection_table;
 mod controller;
+mod courier;
 mod forwarding;
 mod holder;
 mod id_share;

@@ -21,6 +21,8 @@ pub(crate) use self::departure::{Departure, Readiness};
 use crate::packer::TICKET_BITS;
 use crate::{Parcel, Verdict};
 
+const _: () = assert!((Grid::MAX_NEIGHBOURS as u64) << TICKET_BITS <= Ticket::FIRST_COURIERS.0);
+
 /// In a notice, in place of a shard.
 const NO_SHARD: u16 = u16::MAX;
 

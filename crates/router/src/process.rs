@@ -15,6 +15,7 @@ use types::{
 
 pub use self::input::Input;
 pub use self::iteration::Driver;
+use crate::courier::Courier;
 use crate::members::{Aftermath, Members};
 use crate::neighbours::Readiness;
 use crate::{Controller, Forwarder, ForwarderConfig, Neighbours, Parcel, Verdict};
@@ -24,6 +25,7 @@ use crate::{Controller, Forwarder, ForwarderConfig, Neighbours, Parcel, Verdict}
 /// A [`Driver`] hands over what has happened, calls [`advance`](Self::advance), and then drains the `poll_*` methods.
 pub struct Process {
     forwarder: Forwarder,
+    courier: Courier,
     /// A router on its own has none.
     members: Option<Members>,
     neighbours: Neighbours,
@@ -43,8 +45,14 @@ impl Process {
     /// A router with no disk.
     pub fn router(config: ForwarderConfig, now: Now) -> Self {
         let forwarder = Forwarder::new(config.clone(), now);
+        let (settings, tuning) = (&config.settings, &config.tuning);
+        let courier = Courier::new(
+            protocol::Timing::new(settings, tuning),
+            protocol::sequencer_limit(settings, tuning),
+        );
         Self {
             forwarder,
+            courier,
             members: None,
             neighbours: Neighbours::none(),
             config,
@@ -261,6 +269,7 @@ impl Process {
                 self.forwarder.advance(now)
             };
         };
+        self.courier.advance(now.monotonic, replica, &mut self.forwarder);
         self.forwarder.submit_to(now, replica);
         if replica.is_tick_due(now) {
             replica.set_other_clocks(self.forwarder.slot_clocks());
@@ -309,8 +318,17 @@ impl Process {
     }
 
     /// Hands over every verdict that is ready, with its results.
-    pub fn poll_verdicts(&mut self, sink: impl FnMut(Verdict, &[u8])) {
-        self.forwarder.poll_verdicts(sink);
+    pub fn poll_verdicts(&mut self, mut sink: impl FnMut(Verdict, &[u8])) {
+        let couriers = Ticket::FIRST_COURIERS.0..Ticket::FIRST_INTERNAL.0;
+        self.forwarder.poll_verdicts(|verdict, results| match couriers.contains(&verdict.ticket.0) {
+            true => self.courier.handle_verdict(verdict, results),
+            false => sink(verdict, results),
+        });
+    }
+
+    /// How many transfers it has seen end as `verdict_lost`.
+    pub fn lost_verdicts(&self) -> u64 {
+        self.courier.lost_verdicts
     }
 
     /// Whether gateways should send their requests here.

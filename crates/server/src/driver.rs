@@ -430,6 +430,7 @@ impl Driver {
             neighbours: NodeSet::EMPTY,
             leaves_with_neighbours: self.process.leaves_with_neighbours(),
             earlier_corruption: self.process.earlier_corruption(),
+            lost_verdicts: self.process.lost_verdicts(),
             backup: crate::backups::latest(),
         }
     }

@@ -92,9 +92,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn budgets_that_with_a_quarter_more_pass_the_machines_memory_are_refused() {
-        let machine = Machine::inspect();
-        let half = machine.memory / 5 * 2;
+    fn budgets_that_with_a_quarter_more_and_the_transfers_pass_the_machines_memory_are_refused() {
+        let machine = Machine { memory: (10 << 30) + (288 << 20), ..Machine::inspect() };
+        let half = 4 << 30;
         let budgets = |id_memory| Budgets { account_memory: half, id_memory };
         machine.check_memory(budgets(half)).unwrap();
         for too_much in [half + 8, u64::MAX] {

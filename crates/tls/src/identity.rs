@@ -88,7 +88,7 @@ impl Role {
     pub fn may_request(self, kind: Kind) -> bool {
         match self {
             Self::Gateway => kind.is_for_gateways(),
-            Self::Issuer => kind.base() != Kind::RAISE_BUDGETS,
+            Self::Issuer => !kind.is_for_nodes(),
             Self::Backup => kind == Kind::READ,
             Self::Operator | Self::Settlement | Self::Node | Self::Spare | Self::Router | Self::Arbiter => {
                 false

@@ -336,7 +336,7 @@ impl<'a> Request<'a> {
     #[inline]
     pub fn takes_id_memory(&self) -> bool {
         self.kind == Kind::AUTHORIZE
-            || !(self.kind.is_read() || matches!(self.kind.base(), Kind::RAISE_BUDGETS | Kind::EXCEPTION))
+            || !(self.kind.is_read() || self.kind.is_for_nodes() || self.kind.base() == Kind::EXCEPTION)
     }
 
     /// The same request, [for a retry only](Annotations::is_retry_only). That adds one to its [cost](Self::cost) at most.

@@ -78,6 +78,16 @@ named_codes! {
     OVERTAKEN = 26, "overtaken";
     /// Another choice has been made for this exception.
     ALREADY_RESOLVED = 27, "already_resolved";
+    /// A transfer's payee does not exist. The payer has the money again, as after each of the next three.
+    UNKNOWN_PAYEE = 28, "unknown_payee";
+    /// The payee has been closed.
+    PAYEE_CLOSED = 29, "payee_closed";
+    /// The payee has another currency than the payer.
+    PAYEE_CURRENCY = 30, "payee_has_other_currency";
+    /// The payee's balance would leave its range.
+    PAYEE_OVERFLOW = 31, "payee_overflow";
+    /// An accepted loss has taken the record of whether the payee got a transfer. Only the feed says this.
+    VERDICT_LOST = 32, "verdict_lost";
     /// The node is not ready or not a member, or the shard has too few replicas.
     UNAVAILABLE = 64, "unavailable";
     /// The request cannot be admitted just now.
@@ -122,6 +132,8 @@ named_codes! {
     RESOLVED = 89, "resolved";
     /// A row says that it clears a hold, and the account has had none with its ID.
     NO_SUCH_HOLD = 92, "no_such_hold";
+    /// A transfer has left its payer, and will end without the sender's help. A retry tells how.
+    IN_TRANSIT = 128, "in_transit";
 }
 
 impl Outcome {

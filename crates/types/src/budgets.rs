@@ -46,10 +46,20 @@ impl Budgets {
         self.account_memory.saturating_add(self.id_memory)
     }
 
+    /// How many debts a shard may have, and how many receipts. They are not charged to `account_memory`.
+    pub fn most_transfers(self) -> u64 {
+        const ACCOUNT_BYTES_FOR_EACH: u64 = 4_096;
+        (self.account_memory / ACCOUNT_BYTES_FOR_EACH).clamp(4, 1 << 20)
+    }
+
     /// What a ledger with these can come to. The index of names may add a quarter to `id_memory`, and what holds take beyond
     /// their charge as much to `account_memory`. Charges decide answers, so they stay as the logs in backups have them.
+    ///
+    /// With the tables of transfers it stays under a third more, which is what `init` leaves free.
     pub fn most_bytes(self) -> u64 {
-        self.total().saturating_add(self.total() / 4)
+        /// In trees whose nodes are half full.
+        const DEBT_AND_RECEIPT_BYTES: u64 = 288;
+        self.total().saturating_add(self.total() / 4 + self.most_transfers() * DEBT_AND_RECEIPT_BYTES)
     }
 
     /// The command that raises a shard's budgets to these. Its payload is kept in `buffer`.

@@ -1,4 +1,4 @@
-//! The requests for partial approvals, holds, clearing and an issuer's controls, and how each lies in a [`Request`].
+//! The requests for partial approvals, holds, clearing, transfers and an issuer's controls, and how each lies in a [`Request`].
 
 use crate::{AccountId, Currency, Kind, Request, RequestId};
 
@@ -65,6 +65,13 @@ pub enum Instruction {
         /// The pending refund that this ends. It need not be there any more.
         pending: Option<RequestId>,
     },
+    /// Moves money to another account of the same currency, on any shard.
+    Transfer {
+        /// The payee.
+        to: AccountId,
+        /// How much.
+        amount: u64,
+    },
     /// Has authorizations, holds and increases declined.
     Freeze,
     /// Ends that.
@@ -120,6 +127,7 @@ impl Instruction {
                 (Kind::POST_REFUND, amount, pending.map_or(nothing, name))
             }
             Self::SetCurrency(currency) => (Kind::SET_CURRENCY, currency.code().into(), nothing),
+            Self::Transfer { to, amount } => (Kind::TRANSFER, amount, (to.0.into(), size_of::<u64>())),
             Self::CloseAccount => (Kind::CLOSE_ACCOUNT, 0, nothing),
             Self::Freeze => (Kind::FREEZE, 0, nothing),
             Self::Unfreeze => (Kind::UNFREEZE, 0, nothing),
@@ -164,6 +172,10 @@ impl Instruction {
                 Self::AuthorizeRefund { amount: money?, lifetime_millis: lifetime_millis? }
             }
             (Kind::POST_REFUND, _) => Self::PostRefund { amount: money?, pending: hold_if_any? },
+            (Kind::TRANSFER, _) => {
+                let to = AccountId(u64::from_le_bytes(payload.try_into().ok()?));
+                (to != request.account).then_some(Self::Transfer { to, amount: money? })?
+            }
             (Kind::SET_CURRENCY, []) => Self::SetCurrency(Currency::new(amount.try_into().ok()?)?),
             (Kind::CLOSE_ACCOUNT, []) if amount == 0 => Self::CloseAccount,
             (Kind::FREEZE, []) if amount == 0 => Self::Freeze,

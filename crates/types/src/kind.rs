@@ -72,6 +72,16 @@ named_codes! {
     BLOCK_CARD = 31, "block_card";
     /// Takes that mark away.
     UNBLOCK_CARD = 32, "unblock_card";
+    /// Moves `amount` to the account whose number is the payload, a `u64`.
+    TRANSFER = 33, "transfer";
+    /// [Delivers](crate::Errand::Deliver) a transfer to its payee.
+    DELIVER = 34, "transfer_in";
+    /// [Settles](crate::Errand::Settle) it with its payer.
+    SETTLE = 35, "transfer_end";
+    /// [Asks](crate::Errand::Ask) for a shard's oldest debt.
+    ASK_DEBTS = 36, "ask_debts";
+    /// Has a shard [forget](crate::Errand::Forget) receipts.
+    FORGET_RECEIPTS = 37, "forget_receipts";
     /// Debits `amount` whatever the funds, and closes the hold whose ID is the payload, if there is one.
     POST = 40, "post";
     /// The same, but what is left of the hold stays held.
@@ -137,6 +147,16 @@ impl Kind {
             self,
             Self::READ_SUMMARY | Self::READ_STATEMENT | Self::READ_FULL_SUMMARY | Self::READ_FULL_STATEMENT
         )
+    }
+
+    /// Whether it is an [`Errand`](crate::Errand).
+    pub fn is_errand(self) -> bool {
+        (Self::DELIVER.0..=Self::FORGET_RECEIPTS.0).contains(&self.0)
+    }
+
+    /// Whether only a node may send it, and no client or router.
+    pub fn is_for_nodes(self) -> bool {
+        self.base() == Self::RAISE_BUDGETS || self.base().is_errand()
     }
 
     /// Whether it has the ID of the request that it undoes.
@@ -245,7 +265,12 @@ impl Kind {
     pub fn moves_money(self) -> bool {
         let is_listed = matches!(
             self,
-            Self::CREDIT | Self::VERIFY | Self::SET_PAYMENT_CAP | Self::SET_DAILY_CAP | Self::SET_LIMIT
+            Self::CREDIT
+                | Self::TRANSFER
+                | Self::VERIFY
+                | Self::SET_PAYMENT_CAP
+                | Self::SET_DAILY_CAP
+                | Self::SET_LIMIT
         );
         (is_listed || self.is_debit() || self.returns_amount()) && !self.names_no_amount()
     }

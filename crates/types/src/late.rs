@@ -223,7 +223,12 @@ impl<'a> LateStep<'a> {
         match first {
             Some(change) if first_attempt(change).allows_currency(named, of_account) => {
                 let original = own.originals().find(|it| it.position < change.position);
-                return Self::Answered { change, payload: payload_of(change, original.map(|it| it.kind)) };
+                if let Some(change) = answer_to(change, changes) {
+                    return Self::Answered {
+                        change,
+                        payload: payload_of(change, original.map(|it| it.kind)),
+                    };
+                }
             }
             Some(_) if event.is_none() => return Self::Conflict,
             _ => {}
@@ -306,6 +311,12 @@ impl<'a> Own<'a> {
             hold: hold.unwrap_or_default(),
         })
     }
+}
+
+/// The change that answers a retry of `first`. A transfer that was debited has none until `changes` tell how it has ended.
+fn answer_to<'a>(first: &'a Change, changes: &'a [Change]) -> Option<&'a Change> {
+    let end = first.end_among(changes).filter(|it| it.outcome != Outcome::VERDICT_LOST)?;
+    Some(if end.outcome.returns_transfer() { end } else { first })
 }
 
 fn first_attempt(change: &Change) -> FirstAttempt {

@@ -45,6 +45,7 @@ pub mod tagged;
 mod time;
 pub mod time_count;
 mod top_senders;
+mod transfer;
 mod upgrade_state;
 mod version;
 
@@ -82,5 +83,6 @@ pub use statement::{OpenHold, Statement};
 pub use steadiness::Steadiness;
 pub use time::{Epoch, Moment, Schedule, Slot, UnixTime};
 pub use top_senders::{SenderKey, TopSenders};
+pub use transfer::{Debt, Errand, Settled, Transfer};
 pub use upgrade_state::UpgradeState;
 pub use version::{Admission, Version, VersionState, Versions, WrongRelease};

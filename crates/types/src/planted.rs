@@ -28,6 +28,16 @@ pub enum Bug {
     SplitShortOfCut,
     /// Rule 24: an accepted loss goes on from a log that ends before a split.
     LossUndoesSplit,
+    /// Rule 25: a debt is delivered although its slot is not checked.
+    DeliverUnchecked,
+    /// Rule 25: an errand is carried out in the slot of its cause, or before.
+    ErrandBeforeCause,
+    /// Rule 25: a debt that is delivered again is credited again.
+    IgnoreReceipts,
+    /// Rule 25: a payer gets its money back because a delivery has failed.
+    ReturnAfterTimeout,
+    /// Rule 25: the retry of a transfer that was returned gets `ok`.
+    ForgetReturn,
     /// Rule 1: a replica takes a late sequencer's slot to be empty.
     SilenceIsEmpty,
     /// Rule 2: a sequencer frames commands in a slot that it has already closed.

@@ -37,7 +37,7 @@ pub struct Request<'a> {
     pub kind: Kind,
     /// The same ID on the same account is a retry.
     pub id: RequestId,
-    /// The only account that the request touches.
+    /// The only account that the request touches, or else the payer of a transfer.
     pub account: AccountId,
     /// Minor units.
     pub amount: u64,
@@ -58,6 +58,8 @@ impl<'a> Request<'a> {
     pub const MAX_COST: usize = (Self::HEAD_BYTES + Self::MAX_PAYLOAD_BYTES).div_ceil(Self::HEAD_BYTES);
     /// The ledger takes about this many times as long over a hold as over an authorization.
     const HOLD_COST: usize = 8;
+    /// And this many times as long over each step of a transfer.
+    pub const TRANSFER_COST: usize = 8;
     /// A late request may search the idempotency table this many times.
     const LATE_COST: usize = 32;
 
@@ -87,6 +89,7 @@ impl<'a> Request<'a> {
             Kind::READ_SUMMARY => Statement::SUMMARY_BYTES,
             Kind::READ_FULL_SUMMARY => Statement::SUMMARY_BYTES + Statement::TRAILER_BYTES,
             Kind::READ_CARD => LinkedCard::BYTES,
+            Kind::ASK_DEBTS => crate::Settled::BYTES,
             Kind::READ_LINEAGE => crate::Lineage::MAX_BYTES + crate::ProfileKey::BYTES,
             Kind::EVENT | Kind::RESOLVE_EVENT => Applied::BYTES,
             kind if kind.is_forced() => Posting::BYTES,
@@ -96,6 +99,7 @@ impl<'a> Request<'a> {
         let least = match self.kind {
             kind if kind.is_late() || kind.base() == Kind::RESOLVE_EVENT => Self::LATE_COST,
             kind if kind.base().changes_hold() || kind.base() == Kind::EVENT => Self::HOLD_COST,
+            kind if kind.base() == Kind::TRANSFER || kind.is_errand() => Self::TRANSFER_COST,
             _ => 1,
         };
         (self.encoded_len() + answer_bytes).div_ceil(Self::HEAD_BYTES).max(least)
@@ -197,6 +201,9 @@ pub struct Ticket(pub u64);
 impl Ticket {
     /// Tickets from this one on are for requests that a node makes itself. No gateway's request gets one.
     pub const FIRST_INTERNAL: Self = Self((u32::MAX as u64) << 32);
+
+    /// Those from this one up to the internal ones are for the errands of transfers.
+    pub const FIRST_COURIERS: Self = Self(1 << 63);
 
     /// A ticket names the I/O thread that issued it, so a router can have no more threads than this.
     pub const MAX_IO_THREADS: usize = 16;

@@ -4,8 +4,8 @@
 //! kinds and reasons of each version are listed here by number. Giving a name to a new one makes it valid under none of them.
 
 use crate::{
-    Budgets, CardRequest, Event, Exception, Instruction, Kind, Outcome, Request, Resolution, Resolving,
-    RulesVersion, Unwrapped, Version,
+    Budgets, CardRequest, Errand, Event, Exception, Instruction, Kind, Outcome, Request, Resolution,
+    Resolving, RulesVersion, Unwrapped, Version,
 };
 
 impl RulesVersion {
@@ -14,6 +14,7 @@ impl RulesVersion {
         let since = match kind.0 {
             1..=28 | 30..=32 | 40..=45 | 56..=58 | 62 | 63 => Self::FIRST,
             59 => Self::CHECKED,
+            33..=37 => Self::RELEASE_0_5,
             _ => return false,
         };
         self >= since
@@ -45,6 +46,7 @@ impl<'a> Request<'a> {
             rules >= RulesVersion::SPLITS && !matches!(request.kind, Kind::OPEN | Kind::WRITE_PROFILE);
         match Event::parse(&request) {
             _ if !rules.has_kind(request.kind) => false,
+            _ if request.kind.is_errand() => Errand::parse(&self).is_some(),
             _ if annotations.has_description() && !may_be_described => false,
             event
                 if annotations.least_part > 0
@@ -58,6 +60,7 @@ impl<'a> Request<'a> {
         }
     }
 
+    #[inline(always)]
     fn is_valid_unwrapped(self, rules: RulesVersion) -> bool {
         let amount = self.amount.cast_signed();
         match self.kind {
@@ -94,6 +97,7 @@ impl<'a> Request<'a> {
     fn is_admissible_in_general(self, rules: RulesVersion) -> bool {
         let longest = self.payload.len() + usize::from(self.kind.0 & Kind::ANNOTATED == 0);
         longest <= Self::MAX_PAYLOAD_BYTES
+            && !self.kind.is_errand()
             && self.is_valid_in_general(rules)
             && (self.kind.base() != Kind::EVENT || self.id.if_given().is_some())
     }

@@ -13,6 +13,8 @@
 //! [`Outline`]s then stand in for them in the third test. A single account that is too large
 //! is kept [`Packed`].
 //!
+//! [`check_transfers`] takes a history of transfers, whose accounts cannot be checked one at a time.
+//!
 //! [`second_opinion`] ignores positions and searches for an order, which only small histories allow.
 //!
 //! This crate depends on no other crate of the workspace, so that it cannot share a mistake with them.
@@ -31,6 +33,7 @@ mod record;
 mod replay;
 mod report;
 mod search;
+mod transfers;
 
 use std::time::Duration;
 
@@ -44,6 +47,7 @@ pub use packed::Packed;
 pub use record::{Class, Kind, Outcome, Position, Record};
 pub use report::{Breach, Promise, Report};
 pub use search::{SecondOpinion, second_opinion};
+pub use transfers::check_transfers;
 
 use order::Placed;
 use partition::Filed;

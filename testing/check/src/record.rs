@@ -104,7 +104,7 @@ impl Record {
     }
 
     /// A hold's lifetime in milliseconds, or the second at which a capped day starts. In a request that names a
-    /// hold, how many milliseconds older that is.
+    /// hold, how many milliseconds older that is. A transfer has its payee.
     pub fn detail(&self) -> u32 {
         let [low, middle, high] = self.detail;
         u32::from_le_bytes([low, middle, high, 0]) & Self::MOST_DETAIL
@@ -154,6 +154,7 @@ impl Record {
             Kind::AUTHORIZE_UP_TO | Kind::INCREASE_HOLD | Kind::CAPTURE | Kind::RELEASE => is_money,
             Kind::REVERSE_PART | Kind::POST | Kind::POST_PART | Kind::POST_REFUND => is_money,
             kind if kind.opens_hold() => is_money && self.detail() > 0,
+            Kind::TRANSFER => is_money && u64::from(self.detail()) != self.account,
             Kind::REDUCE_HOLD => is_money || self.amount == 0,
             Kind::CLOSE_HOLD | Kind::FREEZE | Kind::UNFREEZE | Kind::VERIFY | Kind::CLOSE_ACCOUNT => {
                 self.amount == 0
@@ -288,6 +289,7 @@ named_byte! {
         SET_CURRENCY = 26, "set_currency";
         READ_FULL_STATEMENT = 27, "read_full_statement";
         POST_REFUND = 28, "post_refund";
+        TRANSFER = 33, "transfer";
         POST = 40, "post";
         POST_PART = 41, "post_part";
         FORCE_HOLD = 42, "force_hold";
@@ -358,6 +360,7 @@ named_byte! {
         WRONG_CURRENCY = 19, "wrong_currency";
         ACCOUNT_CLOSED = 20, "account_closed";
         CARD_BLOCKED = 23, "card_blocked";
+        UNKNOWN_PAYEE = 28, "unknown_payee";
         UNAVAILABLE = 64, "unavailable";
         OVERLOADED = 65, "overloaded";
         TOO_OLD = 66, "too_old";

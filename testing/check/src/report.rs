@@ -32,6 +32,8 @@ pub enum Promise {
     RefusalsHaveNoEffect,
     /// `invalid`, `too_old` and `id_conflict` are given only with reason, and what is invalid is refused.
     HonestRefusals,
+    /// A transfer has both its sides or neither.
+    Conservation,
 }
 
 impl fmt::Display for Promise {
@@ -46,6 +48,7 @@ impl fmt::Display for Promise {
             Self::RightOutcome => "every outcome follows the ledger's rules",
             Self::RefusalsHaveNoEffect => "a refusal has no effect",
             Self::HonestRefusals => "a request is refused as invalid exactly when it is",
+            Self::Conservation => "transfers neither make nor lose money",
         })
     }
 }

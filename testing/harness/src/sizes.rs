@@ -88,8 +88,8 @@ impl Sizes {
     pub fn of(grid: Grid, memory: u64, free_disk: u64, load: Option<Load>) -> Self {
         let (replicas, shards) = (u64::from(grid.replicas), u64::from(grid.shards));
         let whole = |bytes: u64| (bytes / MIB).max(1) * MIB;
-        // A node refuses budgets that leave it less than a quarter of them.
-        let memory = (memory / 100 * 85 / replicas).min(memory / 5 * 4);
+        // A node needs up to a third more than its budgets.
+        let memory = (memory / 100 * 85 / replicas).min(memory / 4 * 3);
         let most_ids =
             (memory / 100 * 45).max(memory.saturating_sub(AMPLE_FOR_ACCOUNTS)).min(MOST_IDS) / shards;
         let id_memory = whole(load.map_or(most_ids, |load| load.id_memory(shards as f64).min(most_ids)));

@@ -17,6 +17,8 @@ pub struct Campaign {
     pub profile: Option<Profile>,
     /// Overrides whether each would have spares.
     pub has_spares: Option<bool>,
+    /// Whether each has transfers.
+    pub has_transfers: bool,
     /// How many run at once.
     pub threads: NonZero<usize>,
 }
@@ -47,9 +49,10 @@ impl Campaign {
             goes_on(summary).then(|| seeds.next()).flatten()
         };
         let work = || {
-            for run in std::iter::from_fn(next_seed)
-                .map(|seed| Run::new(seed, self.profile).with_spares(self.has_spares))
-            {
+            for run in std::iter::from_fn(next_seed).map(|seed| Run {
+                has_transfers: self.has_transfers,
+                ..Run::new(seed, self.profile).with_spares(self.has_spares)
+            }) {
                 let report = run.run(Trace::Off);
                 shared.lock().unwrap().1.add(run, report);
             }

@@ -25,6 +25,8 @@ pub enum Check {
     Messages,
     /// The feed has every decided change once, in order, and sums to the balances.
     Feed,
+    /// Transfers neither make nor lose money, and every one of them ends.
+    Conservation,
     /// A data folder holds the log and a few checkpoints.
     DiskUse,
     /// Faults within the bounds cause no refusal and no change of epoch.

@@ -39,13 +39,17 @@ struct Args {
     /// Leave out the holds, partial approvals and controls of an odd seed, and the feed of every third.
     #[arg(long, requires = "seed")]
     plain: bool,
+    /// Add transfers between accounts to the traffic.
+    #[arg(long)]
+    transfers: bool,
 }
 
 fn main() -> ExitCode {
     let args = Args::parse();
     let has_passed = match args.seed {
         Some(seed) => replay(
-            Run { is_plain: args.plain, ..Run::new(seed, args.profile) }.with_spares(args.spares),
+            Run { is_plain: args.plain, has_transfers: args.transfers, ..Run::new(seed, args.profile) }
+                .with_spares(args.spares),
             args.trace,
         ),
         None => campaign(&args),
@@ -72,6 +76,7 @@ fn campaign(args: &Args) -> bool {
         seeds: args.from..args.from.saturating_add(args.seeds),
         profile: args.profile,
         has_spares: args.spares,
+        has_transfers: args.transfers,
         threads: args.threads.or(std::thread::available_parallelism().ok()).unwrap_or(NonZero::<usize>::MIN),
     };
     let style = ProgressStyle::with_template("{wide_bar} {pos}/{len} seeds, {msg} failed, {eta} left");

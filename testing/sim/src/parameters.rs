@@ -144,6 +144,8 @@ pub struct Traffic {
     pub has_cards: bool,
     /// Whether there are also postings, refunds, currencies, linked cards and late requests.
     pub has_clearing: bool,
+    /// Whether a third of the requests are about transfers.
+    pub has_transfers: bool,
 }
 
 /// The routers' settings, and the network between them and the gateways.
@@ -380,6 +382,7 @@ fn traffic(rng: &mut RandomSource, profile: Profile, grid: Grid, slot: Duration)
         profile_bytes: rng.spread(8..=700) as usize,
         has_cards: false,
         has_clearing: false,
+        has_transfers: false,
         is_memory_tight: !profile.needs_space() && rng.one_in(3),
     }
 }

@@ -40,6 +40,8 @@ pub struct Run {
     pub is_plain: bool,
     /// Whether the cluster has spares, if the profile leaves the choice.
     pub has_spares: bool,
+    /// Adds transfers to the traffic, and makes several shards likelier.
+    pub has_transfers: bool,
 }
 
 /// How a run went.
@@ -62,7 +64,7 @@ pub struct Report {
 impl Run {
     /// The run that a campaign without spares makes of this seed.
     pub fn new(seed: u64, profile: Option<Profile>) -> Self {
-        Self { seed, profile, is_plain: false, has_spares: false }
+        Self { seed, profile, is_plain: false, has_spares: false, has_transfers: false }
     }
 
     /// The same without holds, controls or a feed.
@@ -79,6 +81,14 @@ impl Run {
     pub fn run(self, trace: Trace) -> Report {
         let mut rng = RandomSource::new(self.seed);
         let mut parameters = Parameters::draw(&mut rng, self.profile, self.has_spares);
+        if self.has_transfers {
+            for _ in 0..2 {
+                if parameters.most_shards() == 1 {
+                    parameters = Parameters::draw(&mut rng, Some(parameters.profile), self.has_spares);
+                }
+            }
+            parameters.traffic.has_transfers = true;
+        }
         if !self.is_plain {
             parameters.add_cards_and_feed(self.seed, &mut rng);
         }
@@ -89,6 +99,8 @@ impl Run {
         }
         let may_upgrade = parameters.profile == Profile::Storm && parameters.spares.neighbours.is_none();
         let is_upgraded = may_upgrade && self.seed % 3 == 1 && !self.is_plain;
+        // Here a router without a replica never learns that an upgrade is finalized, and so would admit no transfer.
+        parameters.traffic.has_transfers &= !is_upgraded || parameters.grid.routers == 0;
         let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
         let mut world = World::new(parameters, version, self.seed, trace);
         if self.seed % 7 < 2 && !self.is_plain {
@@ -127,6 +139,9 @@ impl World {
 impl fmt::Display for Run {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "cargo xtask sim --seed {}{}", self.seed, if self.is_plain { " --plain" } else { "" })?;
+        if self.has_transfers {
+            f.write_str(" --transfers")?;
+        }
         if *self != self.with_spares(None) {
             write!(f, " --spares {}", self.has_spares)?;
         }

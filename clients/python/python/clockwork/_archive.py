@@ -40,6 +40,7 @@ class Transaction:
     merchant: str | None
     author: str | None
     on_behalf_of: str | None
+    counterparty: int | None = None
 
 
 @dataclass(frozen=True, slots=True)
@@ -138,4 +139,5 @@ def _transaction(record: _Record) -> Transaction:
         merchant=record["merchant"] or None,
         author=record["author"] or None,
         on_behalf_of=record["on_behalf_of"] or None,
+        counterparty=record["counterparty"],
     )

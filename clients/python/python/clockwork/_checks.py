@@ -33,11 +33,11 @@ def integer(name: str, value: int, least: int, most: int, wanted: str = "an int"
     return value
 
 
-def account(value: int) -> int:
+def account(value: int, name: str = "account") -> int:
     if type(value) is not int:
-        value = _index("account", value, "an int")
+        value = _index(name, value, "an int")
     if not 0 <= value < 2**64:
-        raise ValueError("account must be from 0 to 2**64 - 1")
+        raise ValueError(f"{name} must be from 0 to 2**64 - 1")
     return value
 
 

@@ -116,6 +116,7 @@ class _Record(TypedDict):
     merchant: str
     author: str
     on_behalf_of: str
+    counterparty: int | None
 
 _Times: TypeAlias = tuple[int | None, int]
 

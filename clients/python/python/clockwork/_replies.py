@@ -48,6 +48,11 @@ class Outcome(enum.Enum):
     POSTED_OTHERWISE = 25
     OVERTAKEN = 26
     ALREADY_RESOLVED = 27
+    UNKNOWN_PAYEE = 28
+    PAYEE_CLOSED = 29
+    PAYEE_HAS_OTHER_CURRENCY = 30
+    PAYEE_OVERFLOW = 31
+    VERDICT_LOST = 32
 
     UNAVAILABLE = 64
     OVERLOADED = 65
@@ -70,6 +75,8 @@ class Outcome(enum.Enum):
     WRONG_CARD_KEY = 90
     ARCHIVE_DAMAGED = 91
     NO_SUCH_HOLD = 92
+
+    IN_TRANSIT = 128
 
     @classmethod
     def _missing_(cls, value: object) -> Outcome | None:

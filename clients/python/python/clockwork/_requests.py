@@ -195,6 +195,12 @@ class Requests(ABC, Generic[Result]):
         """Adds `amount`."""
         return self._change("credit", account, id, check.amount(amount))
 
+    def transfer(self, account: int, id: UUID, amount: int, *, to: int) -> Result:
+        """Moves `amount` to another account of the same currency: both sides or neither. It cannot be reversed."""
+        if check.account(to, "to") == check.account(account):
+            raise ValueError("`to` is the payer; a transfer needs two accounts")
+        return self._change("transfer", account, id, to, check.amount(amount))
+
     def post_refund(self, account: int, id: UUID, amount: int, *, pending: UUID | None = None) -> Result:
         """Credits a refund that has cleared, and ends the pending one."""
         return self._change("post_refund", account, id, check.amount(amount), check.id_if_any("pending", pending))

@@ -120,7 +120,15 @@ impl Backup {
 
     /// Rebuilds every shard in memory, as a restore would.
     pub fn verify(&self) -> Result<Vec<Rebuilt>, BackupError> {
-        let rebuild = |shard| Ok(Rebuilt { shard, stats: self.replay(shard)?.stats() });
+        self.map_shards(|shard, ledger| Rebuilt { shard, stats: ledger.stats() })
+    }
+
+    /// What `read` makes of each shard's ledger. It rebuilds as many at once as fit.
+    pub(crate) fn map_shards<T: Send>(
+        &self,
+        read: impl Fn(ShardId, &Ledger) -> T + Sync,
+    ) -> Result<Vec<T>, BackupError> {
+        let rebuild = |shard| Ok(read(shard, &self.replay(shard)?));
         side_by_side::for_shards(self.room_for(1), self.summary.shards(), rebuild)
     }
 

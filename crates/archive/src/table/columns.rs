@@ -48,6 +48,8 @@ pub enum Field {
     Number(fn(&Row) -> i64, fn(&mut Change, i64)),
     /// It is null where it is zero.
     Rare(fn(&Row) -> u64, fn(&mut Change, u64)),
+    /// An account that a change need not name, and that says nothing which another column does not.
+    Account(fn(&Row) -> Option<AccountId>),
     /// A small number that a request need not have.
     Code(fn(&Row) -> Option<u16>, fn(&mut Change, u16)),
     /// One of a few words.
@@ -201,15 +203,20 @@ pub const COLUMNS: &[Column] = &[
             |it, n| it.wall.0 = n.wrapping_mul(1_000),
         ),
     },
+    Column {
+        name: "counterparty",
+        declaration: "optional int64 _ (INTEGER(64, false))",
+        field: Field::Account(|it| it.counterparty()),
+    },
 ];
-/// The runs of formats 2, 3, 4, and 5 and 6 have only so many of them.
-pub const EARLIER_COLUMNS: [usize; 4] = [19, 21, 22, WALL];
+/// The runs of formats 2, 3, 4, and 5 and 6 have only so many of them, and the first runs of format 7 lack the last.
+pub const EARLIER_COLUMNS: [usize; 5] = [19, 21, 22, WALL, WALL + 1];
 
 fn event_of(change: &Change) -> Option<Event> {
     match change.detail.as_deref()? {
         Detail::Event { event, .. } => Some(*event),
         Detail::Exception(exception) => Some(exception.event),
-        Detail::Resolution(_) | Detail::Resolved(_) => None,
+        Detail::Resolution(_) | Detail::Resolved(_) | Detail::Transfer { .. } => None,
     }
 }
 

@@ -99,6 +99,7 @@ fn set(column: &Column, change: &mut Change, value: &[u8]) -> Option<()> {
     match column.field {
         Field::Number(_, set) => set(change, i64::from_le_bytes(value.try_into().ok()?)),
         Field::Rare(_, set) => set(change, u64::from_le_bytes(value.try_into().ok()?)),
+        Field::Account(_) => {}
         Field::Code(_, set) => set(change, u32::from_le_bytes(value.try_into().ok()?).try_into().ok()?),
         Field::Name(_, set) => set(change, str::from_utf8(value).ok()?)?,
         Field::Text(_, set) => set(change, str::from_utf8(value).ok()?),
@@ -111,7 +112,7 @@ fn set(column: &Column, change: &mut Change, value: &[u8]) -> Option<()> {
 fn plain<'a>(reader: &mut Reader<'a>, column: &Column, count: usize) -> Result<Vec<&'a [u8]>, Malformed> {
     let value = |_| {
         let length = match column.field {
-            Field::Number(..) | Field::Rare(..) => size_of::<i64>(),
+            Field::Number(..) | Field::Rare(..) | Field::Account(_) => size_of::<i64>(),
             Field::Code(..) => size_of::<i32>(),
             Field::Id(..) => size_of::<RequestId>(),
             Field::Name(..) | Field::Text(..) | Field::Bytes(..) => reader.u32()? as usize,

@@ -85,7 +85,7 @@ fn properties() -> WriterProperties {
     for column in COLUMNS {
         let name = column.name.into();
         builder = match column.field {
-            Field::Number(..) | Field::Rare(..) => {
+            Field::Number(..) | Field::Rare(..) | Field::Account(_) => {
                 builder.set_column_encoding(name, Encoding::DELTA_BINARY_PACKED)
             }
             Field::Code(..) | Field::Name(..) => builder.set_column_dictionary_enabled(name, true),
@@ -129,6 +129,9 @@ fn encode_field(writer: &mut ColumnWriter, field: &Field, rows: &[Row]) -> Resul
             writer,
             rows.map(|row| Some(get(row).cast_signed()).filter(|&it| it != 0)),
         ),
+        Field::Account(get) => {
+            encode_page::<Int64Type>(writer, rows.map(|row| get(row).map(|it| it.0.cast_signed())))
+        }
         Field::Name(get, _) => {
             let name = |row| Some(Bytes::from_static(get(row).as_bytes()).into());
             encode_page::<ByteArrayType>(writer, rows.map(name))

@@ -9,7 +9,7 @@ mod worker;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use types::{AccountId, Annotations, EncodedAnnotations, Kind, Request, RequestId};
+use types::{AccountId, Annotations, EncodedAnnotations, Instruction, Kind, Request, RequestId};
 
 pub use self::pending::{Pending, wait_for};
 use self::worker::{Job, Worker};
@@ -86,6 +86,14 @@ impl Client {
     /// Adds `amount`.
     pub fn credit(&self, account: AccountId, id: RequestId, amount: u64) -> Pending {
         self.send(Request { kind: Kind::CREDIT, id, account, amount, payload: &[] })
+    }
+
+    /// Moves `amount` from `payer` to another account of the same currency: both sides or neither.
+    ///
+    /// After `ok`, a read of either account reflects it. After a decline, the payer has the money. It cannot be reversed, and one that
+    /// ends as unknown is finished by the cluster, so retry it to learn how.
+    pub fn transfer(&self, payer: AccountId, id: RequestId, to: AccountId, amount: u64) -> Pending {
+        self.instruct(payer, id, Instruction::Transfer { to, amount })
     }
 
     /// Gives back the debit, hold or increase with this `id`, or has it declined if it has not

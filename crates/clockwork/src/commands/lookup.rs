@@ -8,7 +8,7 @@ use client::feed::Sources;
 use edge::http::Id;
 use serde_json::json;
 use tls::Role;
-use types::{AccountId, Annotations, ClusterId, RequestId, UnixTime};
+use types::{AccountId, Annotations, ClusterId, Kind, RequestId, UnixTime};
 
 use super::feed::lines;
 use super::request::parse_id;
@@ -52,9 +52,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (archive, account) =
         (Archive::at(args.cluster.archive(args.archive.as_ref(), "--archive")?), AccountId(args.account));
-    let asked =
-        args.find_cluster().map(|(cluster, sources)| archive.expect_nothing_given_up(cluster, &sources));
-    let is_confirmed = asked.unwrap_or(Ok(false))?;
+    let is_confirmed = ask_cluster_about(&archive, &args.cluster)?;
     if let Some(id) = args.id {
         let history = archive.history(account, id)?;
         args.show(&history.changes, None, history.coverage, is_confirmed);
@@ -67,14 +65,21 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     Ok(ExitCode::SUCCESS)
 }
 
-impl Args {
-    /// Whoever only reads the files may have neither a cluster file nor a certificate.
-    fn find_cluster(&self) -> anyhow::Result<(ClusterId, Sources)> {
-        let cluster = self.cluster.load()?;
-        let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
-        Ok((cluster.id, Sources::follow(credentials, cluster.follow_feed())?.with_patience(Duration::ZERO)))
-    }
+/// Fails if the cluster has given up changes that `archive` has. Returns whether it has said that it has not.
+pub(super) fn ask_cluster_about(archive: &Archive, file: &ClusterFile) -> anyhow::Result<bool> {
+    let asked =
+        find_cluster(file).map(|(cluster, sources)| archive.expect_nothing_given_up(cluster, &sources));
+    Ok(asked.unwrap_or(Ok(false))?)
+}
 
+/// Whoever only reads the files may have neither a cluster file nor a certificate.
+fn find_cluster(file: &ClusterFile) -> anyhow::Result<(ClusterId, Sources)> {
+    let cluster = file.load()?;
+    let credentials = cluster.credentials_for(Role::Settlement)?.watch()?;
+    Ok((cluster.id, Sources::follow(credentials, cluster.follow_feed())?.with_patience(Duration::ZERO)))
+}
+
+impl Args {
     fn show(&self, changes: &[Change], next: Option<FeedPosition>, coverage: Coverage, is_confirmed: bool) {
         let since = coverage.since.map(format_time);
         let through = format_time(coverage.through.time);
@@ -116,6 +121,8 @@ impl Args {
 
 fn row(change: &Change) -> [String; 8] {
     let Annotations { retrieval_number, merchant, author, on_behalf_of, .. } = change.annotations();
+    let direction = if change.kind == Kind::DELIVER { "from" } else { "to" };
+    let other = change.counterparty().map(|it| format!("{direction} {} ", it.0)).unwrap_or_default();
     [
         format_time(change.wall),
         Id(change.id).to_string(),
@@ -123,7 +130,7 @@ fn row(change: &Change) -> [String; 8] {
         change.outcome_name().into(),
         change.amount.to_string(),
         change.balance.to_string(),
-        format!("{retrieval_number} {merchant}").trim().into(),
+        format!("{other}{retrieval_number} {merchant}").trim().into(),
         if on_behalf_of.is_empty() { author.into() } else { format!("{author} for {on_behalf_of}") },
     ]
 }

@@ -9,6 +9,8 @@ pub mod bench;
 pub mod bench_edge;
 #[cfg(feature = "rigs")]
 pub mod bench_scale;
+#[cfg(feature = "rigs")]
+pub mod bench_transfers;
 pub mod certificate;
 pub mod change;
 pub mod clear;
@@ -29,6 +31,7 @@ pub mod inspect;
 pub mod lookup;
 pub mod migrate;
 pub mod node;
+pub mod reconcile;
 pub mod recover;
 pub mod request;
 pub mod resolve;

@@ -41,5 +41,6 @@ mod split_readers;
 mod splits;
 mod succession;
 mod support;
+mod transfers;
 mod upgrades;
 mod voters;

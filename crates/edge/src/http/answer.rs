@@ -25,7 +25,8 @@ pub struct Decided {
     /// `nothing_to_reverse`, `overflow`, `account_exists`, `wrong_profile_size`, `ledger_full`, `frozen`,
     /// `over_payment_cap`, `over_daily_cap`, `unknown_hold`, `exceeds_hold`, `too_many_holds`, `already_expired`,
     /// `balance_below_limit`, `in_arrears`, `wrong_currency`, `account_closed`, `unknown_card`, `card_exists`,
-    /// `card_blocked`, `already_posted`, `posted_otherwise` or `overtaken`. Later versions may add declines.
+    /// `card_blocked`, `already_posted`, `posted_otherwise`, `overtaken`, `unknown_payee`, `payee_closed`,
+    /// `payee_has_other_currency` or `payee_overflow`. Later versions may add declines.
     outcome: String,
     /// The outcome's number: 1 for `ok`, and up to 63 for a decline.
     code: u8,

@@ -69,6 +69,10 @@ struct Transaction {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     hold: Option<String>,
+    /// For a step of a transfer: the other account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(value_type = Integer, required = false)]
+    counterparty: Option<Integer>,
     /// The currency that the request named, by its three digits in ISO 4217.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -115,6 +119,7 @@ impl From<&Change> for Transaction {
             arrears_change: integer(change.arrears_change),
             balance: integer(change.balance),
             hold: change.hold.map(|hold| Id(hold).to_string()),
+            counterparty: change.counterparty().map(|it| integer(it.0)),
             currency: currency.map(|currency| currency.to_string()),
             category: category.map(|code| format!("{code:04}")),
             retrieval_number: given(retrieval_number),
@@ -257,7 +262,7 @@ fn archive_for(caller: &Caller, kind: Kind) -> Result<&Arc<Archived>, Problem> {
 /// Look up an authorization, or any other request, by its key
 ///
 /// The archive answers, and is a second or two behind the ledger: `archive` says how far it reached. If it lacks a recent
-/// key, the call waits up to 3 s for it to catch up.
+/// key, the call waits up to 3 s for it to catch up. A transfer has the outcome of its end, or else `in_transit`.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/authorizations/{id}", tag = "gateway",
     params(Account, ("id" = inline(Id), Path, description = "The request's key.")),
@@ -296,7 +301,7 @@ async fn find_authorization(
         return Err(Problem::of(Outcome::FORBIDDEN));
     }
     Ok(Json(Authorization {
-        first: first.into(),
+        first: (&history.as_it_stands(first)).into(),
         reversed: history.is_reversed(),
         reversals: history.reversals().filter(may_see).map(Transaction::from).collect(),
         archive: history.coverage.into(),

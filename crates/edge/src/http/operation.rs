@@ -47,6 +47,15 @@ pub enum Operation {
         #[serde(default)]
         reference: Reference,
     },
+    Transfer {
+        account: Account,
+        id: Key,
+        to: Account,
+        amount: Amount,
+        currency: Option<CurrencyCode>,
+        #[serde(default)]
+        reference: Reference,
+    },
     Reverse { account: Account, id: Id, leaving: Option<Amount> },
     Read { account: Account },
     ListHolds { account: Account },
@@ -205,6 +214,7 @@ impl Operation {
             }
             Authorize { currency, reference, .. }
             | Credit { currency, reference, .. }
+            | Transfer { currency, reference, .. }
             | Verify { currency, reference, .. }
             | PlaceHold { currency, reference, .. }
             | ForceHold { currency, reference, .. }
@@ -233,6 +243,8 @@ impl Operation {
             Authorize { account, id, amount, partial, .. } =>
                 Order::authorize(AccountId(account.0), id.0, amount.0, partial),
             Credit { account, id, amount, .. } => plain(Kind::CREDIT, account, id, amount.0),
+            Transfer { account, id, to, amount: Amount(amount), .. } =>
+                instruct(account, id, I::Transfer { to: AccountId(to.0), amount }),
             Reverse { account, id, leaving } =>
                 Order::reverse(AccountId(account.0), id.0, leaving.map_or(0, |leaving| leaving.0)),
             Read { account } => read(Kind::READ_FULL_SUMMARY, account),

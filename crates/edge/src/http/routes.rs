@@ -23,6 +23,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(open, read))
         .routes(routes!(authorize))
         .routes(routes!(credit))
+        .routes(routes!(transfer))
         .routes(routes!(reverse))
         .routes(routes!(place_hold, list_holds))
         .routes(routes!(increase_hold))
@@ -141,6 +142,31 @@ struct Sum {
 async fn credit(caller: Caller, account: Account, id: Key, Body(body): Body<Sum>) -> Answer {
     let Sum { amount, currency, reference } = body;
     ask(&caller, Operation::Credit { account, id, amount, currency, reference }).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct NewTransfer {
+    /// The account that gets the money. It must have the payer's currency.
+    to: Account,
+    amount: Amount,
+    /// If the payer has another, the request is declined.
+    currency: Option<CurrencyCode>,
+    #[serde(default)]
+    reference: Reference,
+}
+
+/// Move money to another account: both sides or neither
+///
+/// After `ok`, a read of either account reflects it. After a decline, the payer has the money. `balance` is the payer's. A
+/// transfer cannot be reversed, and the cluster finishes one that is `unknown`: retry it to learn how.
+#[utoipa::path(
+    post, path = "/v1/accounts/{account}/transfers", tag = "issuer",
+    params(Account, Key), request_body = NewTransfer
+)]
+async fn transfer(caller: Caller, account: Account, id: Key, Body(body): Body<NewTransfer>) -> Answer {
+    let NewTransfer { to, amount, currency, reference } = body;
+    ask(&caller, Operation::Transfer { account, id, to, amount, currency, reference }).await
 }
 
 #[derive(Deserialize, ToSchema)]

@@ -283,7 +283,9 @@ impl StoredResponse {
 
     /// Whether it is the plain request that has its ID as its own.
     pub fn is_original(&self) -> bool {
-        !self.is_chained() && !self.kind.is_reversal() && self.kind != Self::RESTATEMENT
+        !self.is_chained()
+            && !self.kind.is_reversal()
+            && !matches!(self.kind, Self::RESTATEMENT | Kind::SETTLE)
     }
 
     /// What a plain request has moved, or what a reversal leaves.

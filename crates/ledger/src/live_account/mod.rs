@@ -12,6 +12,7 @@
 
 mod events;
 mod postings;
+mod transfers;
 
 use types::planted::Bug;
 use types::{
@@ -183,6 +184,7 @@ impl<'a> LiveAccount<'a> {
                 self.authorize_refund(id, amount, after(lifetime_millis))
             }
             Instruction::PostRefund { amount, pending } => self.post_refund(amount, pending),
+            Instruction::Transfer { amount, .. } => self.pay_out(amount),
             Instruction::Freeze => self.control(Controls { frozen: 1, ..controls }),
             Instruction::Unfreeze => self.control(Controls { frozen: 0, ..controls }),
             Instruction::SetPaymentCap(cap) => {

@@ -15,11 +15,12 @@ mod resolving;
 mod room;
 mod runs;
 mod short_way;
+mod transfers;
 
 use types::{
-    AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Event, ExceptionKey,
-    FirstAttempt, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting, Request, RequestId,
-    Resolution, RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped, UpgradeState,
+    AccountId, Annotations, Answer, Budgets, CardId, CardRequest, Class, Currency, Errand, Event,
+    ExceptionKey, FirstAttempt, HashKey, Instruction, Kind, Late, Lineage, Outcome, Position, Posting,
+    Request, RequestId, Resolution, RulesVersion, Scope, Settings, ShardId, Slot, Unwrapped, UpgradeState,
 };
 
 use self::beside_events::Beside;
@@ -35,7 +36,8 @@ use crate::resolutions::Resolutions;
 use crate::self_check::Checked;
 use crate::tidying::Tidying;
 use crate::trail::{Balances, Notes};
-use crate::undo::{UndoStep, Value};
+use crate::transfers::Transfers;
+use crate::undo::{Seldom, UndoStep, Value};
 use crate::{Memory, OutOfMemory, hashing};
 
 /// No request takes more of `account_memory`.
@@ -145,7 +147,8 @@ pub struct State {
     pub accounts: Accounts,
     pub profiles: Profiles,
     pub idempotency_table: IdempotencyTable,
-    pub resolutions: Resolutions,
+    pub resolutions: Seldom<Resolutions>,
+    pub transfers: Seldom<Box<Transfers>>,
     pub fence: Value<Checked<Fence>>,
     /// Of the entry that is being applied, if the ledger leaves trails.
     pub notes: Option<Notes>,
@@ -189,7 +192,8 @@ impl State {
             accounts: Accounts::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             profiles: Profiles::new(settings.account_memory, hash_key, &memory.only_as_needed())?,
             idempotency_table: IdempotencyTable::new(settings, memory)?,
-            resolutions: Resolutions::new(),
+            resolutions: Seldom::new(Resolutions::new(), Resolutions::undo_step),
+            transfers: Seldom::new(Box::new(Transfers::new(hash_key)), |it, step| it.undo_step(step)),
             fence: Value::default(),
             notes: None,
             upgraded_millis: Checked::default(),
@@ -250,6 +254,7 @@ impl State {
             profiles,
             idempotency_table,
             resolutions,
+            transfers,
             fence,
             first_shard: _,
             scope: _,
@@ -273,6 +278,7 @@ impl State {
         profiles.undo_step(undo_step);
         idempotency_table.undo_step(undo_step);
         resolutions.undo_step(undo_step);
+        transfers.undo_step(undo_step);
         fence.undo_step(undo_step);
         budgets.undo_step(undo_step);
         effort_spent.undo_step(undo_step);
@@ -413,8 +419,14 @@ impl State {
             }
             self.note_exception(command, position, now_millis);
             return carried_out;
+        } else if let Some(errand) = Errand::parse(&command.request) {
+            return self.run_errand(command, errand, framed, now_millis);
         }
-        match self.change_once(command, framed, now_millis) {
+        let decided = match command.request.kind.base() {
+            Kind::TRANSFER => self.transfer(command, framed, now_millis),
+            _ => self.change_once(command, framed, now_millis),
+        };
+        match decided {
             Ok(stored_response) => self.answer(&stored_response),
             Err(refusal) => Answer::undecided(refusal),
         }
@@ -684,6 +696,8 @@ impl State {
             let fence = self.fence();
             self.fence.set(fence);
         }
+        let transfer = valid.transfer(framed.slot);
+        transfer.iter().try_for_each(|it| self.admit_debt(it))?;
         // An authorization needs none, and must leave the same state by either way.
         let mut room =
             if kind == Kind::AUTHORIZE { Ok(()) } else { self.make_room_for_any_request(valid.now_millis) };
@@ -713,6 +727,7 @@ impl State {
             room?;
         } else if let Ok(done) = decided {
             self.note_effect(valid, after.since(before), done.day, earlier);
+            transfer.into_iter().for_each(|it| self.open_debt(valid, it, after.available));
         }
         let mut detail =
             Detail { currency: self.currency_to_keep(valid, outcome), ..decided.unwrap_or_default() };

@@ -107,6 +107,17 @@ fn a_flip_outlasts_later_payments_an_undo_and_a_split() {
 }
 
 #[test]
+fn a_flipped_debt_fails_the_snapshot() {
+    let (shard, payee) = (&mut shard(), marked(line!()));
+    let transfer =
+        Ask::instruct(1, shard.new_id(), Instruction::Transfer { to: types::AccountId(payee), amount: 5 });
+    assert_eq!(shard.ask(&transfer).outcome, Outcome::IN_TRANSIT);
+    shard.snapshot(4_096);
+    flip(payee);
+    expect_damage_in("transfers", shard);
+}
+
+#[test]
 fn a_flipped_hold_fails_the_snapshot() {
     let (shard, amount) = (&mut shard(), marked(line!()));
     for amount in [amount, 2] {

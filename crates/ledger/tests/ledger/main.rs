@@ -25,6 +25,7 @@ mod splits;
 mod splits_compared;
 mod stopping;
 mod support;
+mod transfers;
 mod undoing;
 mod undoing_events;
 mod upgrade_state;

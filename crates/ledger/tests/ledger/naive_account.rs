@@ -135,6 +135,7 @@ impl NaiveAccount {
     pub fn follow(&mut self, id: RequestId, instruction: Instruction) -> Decided {
         let remaining = |hold| self.holds.get(&hold).map(|hold| hold.remaining).ok_or(Outcome::UNKNOWN_HOLD);
         match instruction {
+            Instruction::Transfer { .. } => unreachable!("transfers have a model of their own"),
             Instruction::AuthorizeUpTo(amount) => return self.authorize(id, amount, true),
             Instruction::PlaceHold { amount, lifetime_millis, up_to } => {
                 return self.place_hold(id, amount, up_to, self.expiry(id, lifetime_millis)?);

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use types::planted::Bug;
 use types::{
-    Configuration, Digest, Kind, Malformed, Moment, NodeId, NodeSet, Request, Requests, TopSenders, tagged,
+    Configuration, Digest, Malformed, Moment, NodeId, NodeSet, Request, Requests, TopSenders, tagged,
 };
 
 use super::datagram::Header;
@@ -323,8 +323,8 @@ fn read_batch(message: Message<'_>, from: NodeId, most_cost: usize) -> Result<Ba
     };
     let (mut count, mut cost, mut bytes) = (0, 0, 0);
     for request in Requests::new(commands) {
-        if request.kind.base() == Kind::RAISE_BUDGETS && from.is_router() {
-            return Err(Malformed("a router sent an order that only an operator may give, to a node"));
+        if request.kind.is_for_nodes() && from.is_router() {
+            return Err(Malformed("a router sent a command that only a node may send"));
         }
         (count, cost, bytes) = (count + 1, cost + request.cost(), bytes + request.encoded_len());
     }

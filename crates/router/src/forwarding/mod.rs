@@ -104,6 +104,7 @@ impl ForwarderStatus {
             *match outcome.class() {
                 Class::Decided => &mut self.counters.decided,
                 Class::Refused => &mut self.counters.refused,
+                Class::Unknown if outcome == Outcome::IN_TRANSIT => continue,
                 Class::Unknown => &mut self.counters.unknown,
             } += count;
         }

@@ -89,6 +89,9 @@ pub struct Report<S> {
     /// In how many files the members that it no longer has had found corruption.
     #[serde(default)]
     pub earlier_corruption: u64,
+    /// How many transfers it has seen end as `verdict_lost`.
+    #[serde(default)]
+    pub lost_verdicts: u64,
     /// What a continuous backup's follower has told it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub backup: Option<crate::Restorable>,
@@ -172,6 +175,7 @@ impl ProcessReport {
             faults,
             lacks_revocation_list,
             earlier_corruption,
+            lost_verdicts,
             backup,
         } = self;
         let status = status?;
@@ -195,6 +199,7 @@ impl ProcessReport {
             faults,
             lacks_revocation_list,
             earlier_corruption,
+            lost_verdicts,
             backup,
         })
     }

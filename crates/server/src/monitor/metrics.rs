@@ -192,6 +192,8 @@ impl Subject<'_> {
             let class = match outcome.class() {
                 Class::Decided => "decided",
                 Class::Refused => "refused",
+                // It is no failure, so no sum of those may have it.
+                Class::Unknown if outcome == Outcome::IN_TRANSIT => "pending",
                 Class::Unknown => "unknown",
             };
             page.sample(&[("class", class), ("outcome", name)], from_shards + from_router);
@@ -361,6 +363,20 @@ impl Subject<'_> {
             "holds_limit",
             "How many holds fit in their part of account_memory",
             budgets.account_memory / ledger::HOLDS_PART_OF_MEMORY / ledger::HOLD_BYTES,
+        );
+        let ledger::TransferStats { debts, receipts, oldest_debt } = ledger.transfers;
+        page.gauge("transfers_in_transit", "Transfers from this shard that have yet to end", debts);
+        let slots = oldest_debt.map_or(0, |it| status.applied.slot.0.saturating_sub(it.0));
+        page.gauge(
+            "transfer_oldest_seconds",
+            "The age of the oldest of those",
+            settings.slot().as_secs_f64() * slots as f64,
+        );
+        page.gauge("transfer_receipts", "Verdicts that it keeps for transfers to this shard", receipts);
+        page.counter(
+            "transfer_verdicts_lost",
+            "Transfers that an accepted loss has left to a person",
+            self.report.lost_verdicts,
         );
         page.gauge("account_memory_bytes", "How much of account_memory is taken", ledger.account_bytes);
         page.gauge(

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use super::Detail;
 use crate::{
     AccountId, Annotations, EncodedAnnotations, ExceptionKey, Fact, Kind, Malformed, Outcome, Position,
-    RequestId, ShardId, Slot, UnixTime,
+    RequestId, ShardId, Slot, Transfer, UnixTime,
 };
 
 /// Where a change stands in the one total order, written `SLOT.PLACE`.
@@ -111,7 +111,7 @@ pub struct Change {
     pub terms: u64,
     /// The account's own number for the day against whose cap it counts, or zero. A late reversal needs it.
     pub cap_day: u64,
-    /// What an event, an exception or a resolution says.
+    /// What an event, an exception, a resolution or a transfer says.
     pub detail: Option<Box<Detail>>,
 }
 
@@ -128,9 +128,33 @@ impl Change {
         matches!(self.kind, Self::EXPIRY | Self::REFUND_EXPIRY)
     }
 
-    /// Whether it is the answer that a retry of its request gets. An expiry and an exception are not.
+    /// Whether it is the answer that a retry of its request gets. An expiry, an exception and the later steps of a transfer are not.
     pub fn is_decision(&self) -> bool {
-        !self.is_expiry() && self.kind != Kind::EXCEPTION
+        !self.is_expiry() && self.kind != Kind::EXCEPTION && !self.kind.is_errand()
+    }
+
+    /// The transfer of which it is a step.
+    pub fn transfer(&self) -> Option<Transfer> {
+        let &Detail::Transfer { counterparty, debited } = self.detail.as_deref()? else { return None };
+        let (payer, payee) = if self.kind == Kind::DELIVER {
+            (counterparty, self.account)
+        } else {
+            (self.account, counterparty)
+        };
+        Some(Transfer { debited, payer, id: self.id, payee, amount: self.amount.cast_unsigned() })
+    }
+
+    /// The other account of a transfer.
+    pub fn counterparty(&self) -> Option<AccountId> {
+        self.transfer().map(|it| if self.kind == Kind::DELIVER { it.payer } else { it.payee })
+    }
+
+    /// The change that says how this request has ended: itself, unless it is the debit of a transfer.
+    pub fn end_among<'a>(&'a self, changes: &'a [Self]) -> Option<&'a Self> {
+        let Some(transfer) = self.transfer().filter(|_| self.outcome == Outcome::OK) else {
+            return Some(self);
+        };
+        changes.iter().find(|it| it.kind == Kind::SETTLE && it.transfer() == Some(transfer))
     }
 
     /// Its hold as the JSON, the binary form and Parquet give it, in which a reversal has none.

@@ -1,6 +1,6 @@
-//! What a change of a purchase says besides its money.
+//! What a change of a purchase or a transfer says besides its money.
 
-use crate::{Event, Exception, Malformed, Reader, Resolution};
+use crate::{AccountId, Event, Exception, Malformed, Reader, Resolution, Slot};
 
 /// `form u8`, counted from 1, and then its fields.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -22,6 +22,13 @@ pub enum Detail {
     Resolution(Resolution),
     /// The choice that the shard of its account has carried out, and holds to.
     Resolved(Resolution),
+    /// A step of a transfer.
+    Transfer {
+        /// The payee, or on the payee's side the payer.
+        counterparty: AccountId,
+        /// The slot in which the payer's shard has decided it.
+        debited: Slot,
+    },
 }
 
 impl Detail {
@@ -39,6 +46,10 @@ impl Detail {
             Self::Resolution(resolution) => {
                 out.push(3);
                 resolution.encode(out);
+            }
+            Self::Transfer { counterparty, debited } => {
+                out.push(5);
+                out.extend([counterparty.0, debited.0].map(u64::to_le_bytes).as_flattened());
             }
             Self::Resolved(resolution) => {
                 out.push(4);
@@ -59,6 +70,7 @@ impl Detail {
             2 => Exception::decode(reader).map(Self::Exception),
             3 => Resolution::decode(reader).map(Self::Resolution),
             4 => Resolution::decode(reader).map(Self::Resolved),
+            5 => Ok(Self::Transfer { counterparty: AccountId(reader.u64()?), debited: Slot(reader.u64()?) }),
             _ => Err(Malformed("a change's detail is unknown")),
         }
     }

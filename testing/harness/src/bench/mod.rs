@@ -18,6 +18,7 @@ mod sample;
 pub mod scale;
 mod scenario;
 mod setup;
+pub mod transfers;
 mod units;
 mod upgrade;
 mod usage;

@@ -8,8 +8,9 @@ use std::time::Duration;
 use types::{NodeSet, Position, ReplicaId};
 
 use super::steps::{demand_all_serve, demand_every_shard_decides};
-use crate::checker::Attempt;
+use crate::checker::{Attempt, Expect};
 use crate::failure::{Step, demand};
+use crate::workload::TRANSFER_ACCOUNTS;
 use crate::world::{Death, Purpose, World};
 
 /// Heals everything, and demands a cluster that is as good as new.
@@ -21,6 +22,7 @@ pub fn recover(world: &mut World) -> Step {
     demand_every_shard_decides(world)?;
     world.demand("no replica keeps a backlog", |world| !world.has_backlog())?;
     demand_sound_disks(world)?;
+    demand_transfers_end(world)?;
     for read in world.workload.audit() {
         world.submit(Duration::ZERO, read, Purpose::Settlement);
     }
@@ -36,6 +38,43 @@ pub fn recover(world: &mut World) -> Step {
         "replicas with the same log differ in state"
     );
     world.audit_feed()
+}
+
+/// No client has to come back for that. Unless answers were given up, the accounts then have what they were opened with.
+fn demand_transfers_end(world: &mut World) -> Step {
+    if !world.parameters.traffic.has_transfers {
+        return Ok(());
+    }
+    let mut sum = None;
+    world.demand("every debt is settled, and every receipt forgotten", |world| {
+        let ledger_of = |shard| {
+            world
+                .roles(shard)
+                .holders
+                .iter()
+                .find_map(|it| world.node(it).filter(|it| it.is_serving())?.ledger())
+        };
+        let ledgers: Option<Vec<_>> = world.shards().iter().map(ledger_of).collect();
+        let is_settled =
+            |it: &&ledger::Ledger| it.stats().transfers == Default::default() && it.speculative() == 0;
+        sum = ledgers
+            .filter(|all| {
+                all.iter().all(is_settled) && agree(world, ledger::Ledger::applied) && !world.owes_answers()
+            })
+            .map(|all| {
+                let accounts = all
+                    .into_iter()
+                    .flat_map(ledger::Ledger::list_accounts)
+                    .filter(|it| TRANSFER_ACCOUNTS.contains(&it.0.0));
+                accounts
+                    .map(|(_, balance, ..)| balance - world.parameters.traffic.opening_balance)
+                    .sum::<i64>()
+            });
+        sum.is_some()
+    })?;
+    let is_excused = matches!(world.checker.expect, Expect::LostAnswersIn(_));
+    demand!(sum == Some(0) || is_excused, Conservation, "transfers have made {sum:?}");
+    Ok(())
 }
 
 /// The scrub must find and repair whatever corruption is left. Some runs then put that to the test.

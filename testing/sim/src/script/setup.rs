@@ -121,6 +121,9 @@ pub struct Setup {
     /// The traffic also has holds, controls, postings, refunds, currencies, linked cards and late requests.
     #[arg(long)]
     clearing: bool,
+    /// A third of the traffic is transfers among a few accounts, and reads of those.
+    #[arg(long)]
+    transfers: bool,
     #[arg(long, default_value_t = 100_000)]
     opening_balance: i64,
     /// So many in a hundred of the datagrams between gateways and routers are lost.
@@ -263,6 +266,7 @@ impl Setup {
             is_memory_tight: self.is_memory_tight(),
             has_cards: self.clearing,
             has_clearing: self.clearing,
+            has_transfers: self.transfers,
         }
     }
 }

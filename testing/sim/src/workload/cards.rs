@@ -82,6 +82,7 @@ impl Ask {
             | Instruction::ForceHold { lifetime_millis, .. }
             | Instruction::AuthorizeRefund { lifetime_millis, .. } => lifetime_millis,
             Instruction::SetDailyCap { day_starts, .. } => day_starts,
+            Instruction::Transfer { .. } => return None,
             Instruction::Post { hold: None, .. } | Instruction::PostRefund { pending: None, .. } => {
                 check::Record::NO_HOLD
             }

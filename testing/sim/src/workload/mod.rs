@@ -8,8 +8,9 @@
 mod cards;
 mod clearing;
 mod purchases;
+mod transfers;
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::rc::Rc;
 
 use rand::{Rng, RngCore};
@@ -18,6 +19,7 @@ use types::{
     UnixTime, Unwrapped,
 };
 
+pub use self::transfers::{TRANSFER_ACCOUNTS, TRANSFER_LIMIT};
 use crate::parameters::{Parameters, Traffic};
 use crate::random_source::RandomSource;
 use crate::world::HASH_KEY;
@@ -68,7 +70,7 @@ impl Ask {
     pub fn identity(&self) -> (AccountId, RequestId, u8, u64) {
         let terms = match self.kind {
             Kind::REVERSE => 0,
-            Kind::EVENT => Event::digest_of(&[&self.amount.to_le_bytes(), &self.payload]),
+            Kind::EVENT | Kind::TRANSFER => Event::digest_of(&[&self.amount.to_le_bytes(), &self.payload]),
             _ => self.amount,
         };
         (self.account, self.id, self.kind.0, terms)
@@ -113,6 +115,7 @@ pub struct Workload {
     retry_window_millis: u64,
     mix: Vec<(u32, Move)>,
     is_open: Vec<bool>,
+    open_for_transfers: BTreeSet<AccountId>,
     recent: VecDeque<Ask>,
     /// The authorization whose reversal went ahead of it.
     overtaken: Option<Ask>,
@@ -140,6 +143,7 @@ impl Workload {
             shard_map: ShardMap::new(HASH_KEY, parameters.grid.shards),
             retry_window_millis: parameters.settings.retry_window_millis,
             is_open: vec![false; parameters.traffic.accounts as usize + 1],
+            open_for_transfers: BTreeSet::new(),
             recent: VecDeque::new(),
             overtaken: None,
         }
@@ -147,8 +151,16 @@ impl Workload {
 
     /// The next request, from a gateway whose clock shows `wall`.
     pub fn next(&mut self, wall: UnixTime) -> Ask {
-        let ask = self.overtaken.take_if(|_| self.rng.one_in(4)).unwrap_or_else(|| self.draw(wall));
-        let ask = if self.traffic.has_clearing { ask.annotated() } else { ask };
+        let ask = if self.traffic.has_transfers && self.rng.one_in(3) {
+            self.transfer(wall)
+        } else {
+            let ask = self.overtaken.take_if(|_| self.rng.one_in(4)).unwrap_or_else(|| self.draw(wall));
+            if self.traffic.has_clearing && !TRANSFER_ACCOUNTS.contains(&ask.account.0) {
+                ask.annotated()
+            } else {
+                ask
+            }
+        };
         if self.recent.len() == RECALLED {
             self.recent.pop_back();
         }
@@ -162,11 +174,9 @@ impl Workload {
 
     /// Learns how a request ended.
     pub fn note(&mut self, ask: &Ask, outcome: Outcome) {
-        if ask.kind == Kind::OPEN
-            && matches!(outcome, Outcome::OK | Outcome::ACCOUNT_EXISTS)
-            && let Some(is_open) = self.is_open.get_mut(ask.account.0 as usize)
-        {
-            *is_open = true;
+        if ask.kind == Kind::OPEN && matches!(outcome, Outcome::OK | Outcome::ACCOUNT_EXISTS) {
+            self.is_open.get_mut(ask.account.0 as usize).into_iter().for_each(|is_open| *is_open = true);
+            self.open_for_transfers.extend(Some(ask.account).filter(|it| TRANSFER_ACCOUNTS.contains(&it.0)));
         }
     }
 
@@ -174,7 +184,8 @@ impl Workload {
     pub fn audit(&self) -> Vec<Ask> {
         let open = (1..=self.traffic.accounts).filter(|&number| self.is_open[number as usize]);
         let reads = open.map(AccountId).map(Ask::read);
-        reads.flat_map(|read| [Ask { kind: Kind::READ_PROFILE, ..read.clone() }, read]).collect()
+        let reads = reads.flat_map(|read| [Ask { kind: Kind::READ_PROFILE, ..read.clone() }, read]);
+        reads.chain(self.open_for_transfers.iter().copied().map(Ask::read)).collect()
     }
 
     /// An account of `shard` that is never opened.

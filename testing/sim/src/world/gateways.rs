@@ -11,7 +11,7 @@ use super::gateway_links::Link;
 use super::router_io::Line;
 use super::streams::{Stream, Streams};
 use super::{CLUSTER, World, WorldEvent};
-use crate::checker::Checker;
+use crate::checker::{Checker, Expect};
 use crate::clock::{Clock, true_time};
 use crate::failure::Step;
 use crate::parameters::Parameters;
@@ -232,6 +232,8 @@ impl World {
         let rest = self.streams.of(Stream::Retries).about(self.parameters.slots(30));
         let is_passing = matches!(outcome, Outcome::UNKNOWN | Outcome::UNAVAILABLE | Outcome::OVERLOADED);
         match purpose {
+            // An accepted loss may have taken a transfer's verdict for good.
+            _ if ask.kind == Kind::TRANSFER && matches!(expect, Expect::LostAnswersIn(_)) => {}
             Purpose::Traffic if outcome == Outcome::UNKNOWN && !ask.is_read() => {
                 self.submit(rest, ask, Purpose::Settlement);
             }

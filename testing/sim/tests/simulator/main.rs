@@ -21,7 +21,9 @@ fn demand_scenario_passes(profile: Profile, seeds: Range<u64>) {
 /// The same seeds run on every host. Only their order depends on its threads.
 fn demand_campaign_passes(seeds: Range<u64>, has_spares: bool) -> Summary {
     let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
-    let summary = Campaign { seeds, profile: None, has_spares: Some(has_spares), threads }.run(|_| true);
+    let summary =
+        Campaign { seeds, profile: None, has_spares: Some(has_spares), has_transfers: false, threads }
+            .run(|_| true);
     assert!(summary.has_passed(), "{summary}");
     summary
 }
@@ -37,6 +39,14 @@ fn a_campaign_keeps_every_promise_and_strikes_with_every_fault() {
 fn a_campaign_with_spares_keeps_every_promise() {
     let summary = demand_campaign_passes(0..400, true);
     assert_eq!(summary.tally.unreached_with_spares(), [""; 0], "{summary}");
+}
+
+#[test]
+fn transfers_neither_make_nor_lose_money() {
+    let threads = std::thread::available_parallelism().unwrap_or(NonZero::<usize>::MIN);
+    let summary = Campaign { seeds: 0..150, profile: None, has_spares: None, has_transfers: true, threads }
+        .run(|_| true);
+    assert!(summary.has_passed(), "{summary}");
 }
 
 #[test]

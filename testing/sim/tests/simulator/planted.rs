@@ -104,6 +104,21 @@ fn rule_11_truncating_corruption_is_caught() {
 }
 
 #[test]
+fn rule_25_each_way_to_break_a_transfer_is_caught() {
+    for bug in [
+        Bug::DeliverUnchecked,
+        Bug::ErrandBeforeCause,
+        Bug::IgnoreReceipts,
+        Bug::ReturnAfterTimeout,
+        Bug::ForgetReturn,
+    ] {
+        let runs = (0..MOST_SEEDS)
+            .map(|index| Run { has_transfers: true, ..Run::new(3 * index, Some(Profile::Storm)) });
+        demand_caught_among(runs, bug, &[Check::Conservation]);
+    }
+}
+
+#[test]
 fn rule_v1_trusting_a_voter_that_has_restarted_is_caught() {
     demand_caught(Bug::TrustRestartedVoters, Profile::OldArbiter, &[Check::Membership]);
 }

@@ -114,8 +114,8 @@ mod tests {
 
     #[test]
     fn replicas_on_one_machine_need_room_together_and_have_what_they_have_taken() {
-        let budgets = |id_memory| Budgets { account_memory: 0, id_memory };
-        let room = Room { memory: 125, free_disk: 50, taken: budgets(20) };
+        let budgets = |mib: u64| Budgets { account_memory: 0, id_memory: mib << 20 };
+        let room = Room { memory: 125 << 20, free_disk: 50 << 20, taken: budgets(20) };
         assert_eq!(lack_of_room(&[room; 2], budgets(45)), None);
         assert!(lack_of_room(&[room; 2], budgets(46)).unwrap().contains("free disk"));
         assert!(lack_of_room(&[room; 2], budgets(51)).unwrap().contains("memory"));

@@ -142,6 +142,9 @@ fn fields_of(change: &Change, detail: &Detail) -> serde_json::Value {
     };
     match detail {
         Detail::Event { event, approved, .. } => of_event(event, ("approved", json!(approved))),
+        Detail::Transfer { counterparty, debited } => {
+            json!({ "counterparty": counterparty.0, "debited": debited.0 })
+        }
         Detail::Exception(exception) => {
             of_event(&exception.event, ("key", json!(change.exception_key().map(|key| key.to_string()))))
         }

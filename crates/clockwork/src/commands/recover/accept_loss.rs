@@ -71,6 +71,9 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
         numbers.join(",")
     );
     crate::commands::request::cards::restore_fingerprints(cluster);
+    say!(
+        "A transfer may have lost one side. Once the archive has caught up, `clockwork reconcile` lists any that has."
+    );
     Ok(())
 }
 

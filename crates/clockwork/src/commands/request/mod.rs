@@ -58,6 +58,15 @@ pub enum Command {
     /// Add to an account
     #[command(after_help = EXIT_CODES)]
     Credit(Payment),
+    /// Move money to another account of the same currency: both sides or neither
+    #[command(after_help = EXIT_CODES)]
+    Transfer {
+        #[command(flatten)]
+        payment: Payment,
+        /// The number of the account that gets the money. `--account` pays
+        #[arg(long, value_name = "ACCOUNT")]
+        to: u64,
+    },
     /// Ask whether a payment would be declined whatever its amount
     #[command(after_help = EXIT_CODES)]
     Verify(Described),
@@ -336,6 +345,9 @@ fn prepare(command: &Command) -> anyhow::Result<Ready<'_>> {
         }
         Command::Credit(payment) => {
             payment.described.ready(|account, id| Order::new(Kind::CREDIT, account, id, payment.amount))
+        }
+        Command::Transfer { payment, to } => {
+            payment.described.instruct(Instruction::Transfer { to: AccountId(*to), amount: payment.amount })
         }
         Command::Verify(described) => described.instruct(Instruction::Verify),
         &Command::Post { ref payment, hold, keep_hold } => payment.described.instruct(Instruction::Post {

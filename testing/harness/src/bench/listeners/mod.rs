@@ -20,6 +20,7 @@ use client::{Client, Credentials, Endpoints, Options, Pending, Reply, Role};
 use config::Address;
 use edge::Stream;
 pub use report::Report;
+pub(super) use report::latency_ms;
 use rustix::thread::{CpuSet, Pid, sched_getaffinity, sched_setaffinity};
 use tls::Session;
 use tokio::time::Instant;
@@ -88,7 +89,7 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let (client, clock) = (client.with_timeout(TIMEOUT), Clock::start()?);
     let in_euros =
         client.with_annotations(&Annotations { currency: Currency::new(978), ..Annotations::default() });
-    sweep(clock, |account| in_euros.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
+    sweep(ACCOUNTS, clock, |account| in_euros.open(account, client.new_id(), OPENING_BALANCE, 0, &[]))?;
 
     let gateway = harness.cluster().credentials_for(Role::Gateway)?;
     let connections =
@@ -101,7 +102,7 @@ pub fn run(args: &Args, binary: &Path) -> anyhow::Result<Report> {
     let load = tokio::runtime::Runtime::new()?.block_on(send(args, sessions, clock))?;
     let spent = report::processor_seconds(pid)? - spent_before;
 
-    let reads = sweep(clock, |account| client.balance(account))?;
+    let reads = sweep(ACCOUNTS, clock, |account| client.balance(account))?;
     let verdict = check::check_all(&[&load, &reads], &check::Terms::new(ACCOUNTS, OPENING_BALANCE, 0))?;
     Ok(Report::new(args.rate.get(), &load, spent, &verdict))
 }
@@ -117,10 +118,14 @@ fn leave_cores_of(pid: u32) -> anyhow::Result<()> {
 }
 
 /// Sends a request for every account, beside the edge. The records are those of final reads.
-fn sweep(clock: Clock, send: impl Fn(AccountId) -> Pending) -> anyhow::Result<Vec<Record>> {
+pub(super) fn sweep(
+    count: u64,
+    clock: Clock,
+    send: impl Fn(AccountId) -> Pending,
+) -> anyhow::Result<Vec<Record>> {
     let mut records = Vec::new();
-    for first in (1..=ACCOUNTS).step_by(SWEEP) {
-        let (accounts, at_ns) = ((first..=ACCOUNTS).take(SWEEP), clock.now());
+    for first in (1..=count).step_by(SWEEP) {
+        let (accounts, at_ns) = ((first..=count).take(SWEEP), clock.now());
         for (account, pending) in accounts.map(|it| (it, send(AccountId(it)))).collect::<Vec<_>>() {
             let Reply::Decided(decision) = pending.wait() else { bail!("the cluster does not answer") };
             let (kind, phase) = (check::Kind::READ, Record::FINAL_READ);
@@ -172,28 +177,34 @@ fn payment(at_ns: u64, gateway: u32) -> Record {
     Record { at_ns, account, amount, gateway, kind: check::Kind::AUTHORIZE, ..Record::new_zeroed() }
 }
 
-fn note_sending(record: &mut Record, clock: Clock, id: RequestId) {
+pub(super) fn note_sending(record: &mut Record, clock: Clock, id: RequestId) {
     (record.id_high, record.id_low, record.sent_ns) = ((id.0 >> 64) as u64, id.0 as u64, clock.now());
 }
 
-fn note_answer(record: &mut Record, clock: Clock, outcome: Outcome, position: Position, balance: i64) {
+pub(super) fn note_answer(
+    record: &mut Record,
+    clock: Clock,
+    outcome: Outcome,
+    position: Position,
+    balance: i64,
+) {
     (record.answered_ns, record.outcome) = (clock.now(), check::Outcome(outcome.0));
     (record.slot, record.place, record.balance) = (position.slot.0, position.place, balance);
 }
 
 /// Unix nanoseconds that never step.
 #[derive(Clone, Copy)]
-struct Clock {
+pub(super) struct Clock {
     started: Instant,
     started_ns: u64,
 }
 
 impl Clock {
-    fn start() -> anyhow::Result<Self> {
+    pub(super) fn start() -> anyhow::Result<Self> {
         Ok(Self { started: Instant::now(), started_ns: UNIX_EPOCH.elapsed()?.as_nanos() as u64 })
     }
 
-    fn now(self) -> u64 {
+    pub(super) fn now(self) -> u64 {
         self.started_ns + self.started.elapsed().as_nanos() as u64
     }
 

@@ -31,11 +31,7 @@ impl Report {
         let decided = load.iter().filter(|record| record.class() == Class::Decided);
         let mut latencies: Vec<_> = decided.map(|record| record.answered_ns - record.at_ns).collect();
         latencies.sort_unstable();
-        let latency_ms = |percent: usize| {
-            latencies
-                .get(latencies.len().saturating_sub(1) * percent / 100)
-                .map_or(f64::NAN, |&ns| ns as f64 / 1e6)
-        };
+
         let first_due = load.iter().map(|record| record.at_ns).min().unwrap_or_default();
         let last_answer = load.iter().map(|record| record.answered_ns).max().unwrap_or_default();
         let seconds = (last_answer - first_due) as f64 / 1e9;
@@ -43,9 +39,9 @@ impl Report {
             offered_per_s,
             decided_per_s: latencies.len() as f64 / seconds,
             undecided: load.len() - latencies.len(),
-            p50_ms: latency_ms(50),
-            p99_ms: latency_ms(99),
-            max_ms: latency_ms(100),
+            p50_ms: latency_ms(&latencies, 50),
+            p99_ms: latency_ms(&latencies, 99),
+            max_ms: latency_ms(&latencies, 100),
             edge_cores: edge_seconds / seconds,
             is_clean: verdict.is_clean(),
             check: verdict.to_string(),
@@ -61,6 +57,11 @@ impl fmt::Display for Report {
         writeln!(f, "latency    p50 {p50_ms:.1} ms, p99 {p99_ms:.1} ms, longest {max_ms:.1} ms")?;
         write!(f, "edge     {edge_cores:.2} cores\n{}", self.check)
     }
+}
+
+/// A percentile of `sorted` nanoseconds.
+pub(in crate::bench) fn latency_ms(sorted: &[u64], percent: usize) -> f64 {
+    sorted.get(sorted.len().saturating_sub(1) * percent / 100).map_or(f64::NAN, |&ns| ns as f64 / 1e6)
 }
 
 /// The processor time that a process has used so far.
