@@ -127,7 +127,9 @@ class Clients:
             elif draw < 0.63:
                 await self.settle(self.new(AUTHORIZE, BRIMFUL, amount))
             elif draw < 0.7:
-                await self.settle(random.choice(self.history.attempts[-50_000:]).request)
+                earlier = random.choice(self.history.attempts[-50_000:]).request
+                if self.sends_transfers or earlier.kind != TRANSFER:
+                    await self.settle(earlier)
             else:
                 await self.settle(self.new(CREDIT if draw < 0.85 else AUTHORIZE, account, amount))
 

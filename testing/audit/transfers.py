@@ -22,7 +22,7 @@ from random import Random
 import pyarrow.parquet
 from cluster import Cluster, Stuck, as_options, loopback, until
 from record import READ, UNAVAILABLE, Request
-from transfer_clients import Clients
+from transfer_clients import RING, Clients
 from transfer_promises import CHECKS, DEBIT, TRANSFER, Change, History, forgeries
 
 SETTINGS = {"log_bytes": "64MiB", "witness_bytes": "128MiB", "id_memory": "256MiB", "account_memory": "32MiB", "feed_bytes": "256MiB",
@@ -52,7 +52,7 @@ class Life:
             if not (done := await self.cluster.try_to(command)).returncode:
                 return str(done.stdout)
             await asyncio.sleep(0.5)
-        raise Stuck(f"`{command}` failed: {done.stderr}")
+        raise Stuck(f"`{command}` failed: {done.stdout}{done.stderr}")
 
     async def interrupt(self, command: str) -> None:
         """Kills the command up to twice, after which it must succeed."""
@@ -98,18 +98,21 @@ class Life:
         clients.sends_transfers = False
         clients.start(self.options.clients)
         cluster.binary = self.options.binary
+        early = []
         for name in self.random.sample(list(cluster.running), len(cluster.running)):
+            early += [clients.send(clients.new(TRANSFER, payer, 5, (7).to_bytes(8, "little"))) for payer in range(1, 7)]
             await cluster.kill([name])
             self.start([name])
-            await self.insist("wait --seconds 5")
-            for _ in range(10):
-                clients.send(clients.new(TRANSFER, self.random.randint(1, 6), 5, (7).to_bytes(8, "little")))
+            await clients.settle_all([clients.read(account) for account in RING])
+        await self.insist("wait --seconds 5")
         await clients.stop()
-        early = [each for each in self.history.attempts if each.request.kind == TRANSFER]
-        self.counts.update(f"transfers with outcome {each.outcome} before finalizing" for each in early)
-        if wrong := [each for each in early if each.is_decided() or each.is_refused() and each.outcome != UNAVAILABLE and each.outcome != 68]:
-            raise Stuck(f"before finalizing, {wrong[0]}")
-        self.history.attempts[:] = [each._replace(outcome=UNAVAILABLE) if each.outcome == 68 else each for each in self.history.attempts]
+        for attempt in (each.result() for each in early if each.done()):
+            self.counts[f"transfers with outcome {attempt.outcome} beside the old program"] += 1
+            if attempt.is_decided():
+                raise Stuck(f"before finalizing, {attempt}")
+            # The old program knows no such kind of request, so it may call it `invalid` or `forbidden`.
+            if attempt.is_refused():
+                self.history.attempts[self.history.attempts.index(attempt)] = attempt._replace(outcome=UNAVAILABLE)
         clients.sends_transfers = not self.options.without_transfers
         clients.start(self.options.clients)
         await asyncio.gather(self.insist("upgrade --finalize"), self.strike(2))
@@ -143,6 +146,9 @@ class Life:
             replica = [name for name in cluster.nodes if name.startswith(prefix)]
             names = random.choice([[random.choice(self.servers())]] * 4 + [[random.choice(everybody)], replica, self.servers(), everybody]
                                   + [[name] for name in self.helpers if name in everybody])
+            if cluster.shares_processes:
+                sets = {name.partition("s")[0] for name in names if name in cluster.nodes}
+                names = sorted({*names, *(name for name in cluster.nodes if name.partition("s")[0] in sets)})
             fault = random.choice(["kills", "pauses"])
             self.counts[fault] += 1
             self.counts[f"{fault} of the follower"] += "follower" in names
@@ -203,7 +209,10 @@ async def audit(options: argparse.Namespace, counts: Counter[str]) -> list[str]:
     lives: list[Life] = []
     for number in range(options.restores + 1):
         random = Random(f"{options.seed} {number}")
-        forebear = random.choice(lives[:1] * len(lives) + lives) if lives else None
+        # A backup has only its own cluster's log, so it cannot give the archive back what that cluster inherited.
+        archived = set(lives[0].archived()) if lives else set()
+        sources = [life for life in lives if archived.issuperset(life.inherited)]
+        forebear = random.choice(sources) if lives else None
         slot = random.choice(forebear.moments) if forebear else 0
         history = forebear.history.up_to(slot) if forebear else History()
         in_transit, attempts = len(history.in_transit()), len(history.attempts)
@@ -217,6 +226,8 @@ async def audit(options: argparse.Namespace, counts: Counter[str]) -> list[str]:
                 await life.insist("archive --until-now")
                 if len(life.archived()) < len(history.changes):
                     return ["the archive lacks the last changes"]
+                if not options.without_transfers:
+                    await life.cluster.run(f"reconcile --backup {life.folder}/vault --at-slot {life.moments[-1]}")
             life.cluster.check_running()
         finally:
             await life.clients.close()
@@ -239,7 +250,7 @@ async def audit(options: argparse.Namespace, counts: Counter[str]) -> list[str]:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("binary", type=os.path.abspath)
-    for name, default in {"seed": 1, "replicas": 2, "shards": 2, "clients": 64, "faults": 16, "restores": 3}.items():
+    for name, default in {"seed": 1, "replicas": 2, "shards": 2, "clients": 400, "faults": 16, "restores": 3}.items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--routers", action="store_true", help="run routers as processes of their own")
     parser.add_argument("--shared-processes", action="store_true", help="let a replica set's nodes that start together share a process")
