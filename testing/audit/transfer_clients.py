@@ -81,8 +81,9 @@ class Clients:
 
     async def settle(self, request: Request) -> Attempt:
         deadline, rest = now() + PATIENCE, 0.005
+        pending: set[asyncio.Future[Attempt]] = set()
         while now() < deadline:
-            done, _ = await asyncio.wait([self.send(request)], timeout=0.3)
+            done, pending = await asyncio.wait([*pending, self.send(request)], timeout=0.3, return_when=asyncio.FIRST_COMPLETED)
             for attempt in (each.result() for each in done):
                 if attempt.is_decided() or attempt.is_refused() and attempt.outcome not in (UNAVAILABLE, OVERLOADED):
                     return attempt
