@@ -213,6 +213,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [peak-with-the-faster-path](runs/peak-with-the-faster-path.md) | What do pledges, shared processes, runs and the cheap steps gain together? |
 | [check-of-the-continuous-backup](runs/check-of-the-continuous-backup.md) | An independent test of the continuous backup and of the migration |
 | [check-of-joined-files-and-restores](runs/check-of-joined-files-and-restores.md) | An independent test of joined files, of restores in any order, and of the archive's columns |
+| [check-of-transfers](runs/check-of-transfers.md) | An independent test of transfers, restores and saved files |
 | [check-of-pledges](runs/check-of-pledges.md) | An independent test of pledges, and of the fault tests that changed beside them |
 | [check-after-the-last-fixes](runs/check-after-the-last-fixes.md) | The check after the last fixes |
 | [check-of-the-faster-path](runs/check-of-the-faster-path.md) | An independent audit of shared processes, runs and pledges under faults |
