@@ -8,11 +8,10 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import replace
-from pathlib import Path
 
 import pytest
 from clockwork import AsyncClient, Outcome, Refused, new_id
-from processes import TIMEOUT, Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually, wait_until_stopped
 from python_calls import PATIENT, card, client, connect, endpoints_of, open_card
 
 OPENING = 10**9
@@ -32,8 +31,8 @@ def replies_held_up(cluster):
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     try:
-        statuses = lambda: [it.read_text() for pid in pids for it in Path(f"/proc/{pid}/task").glob("*/status")]
-        eventually("the pause", lambda: all("\tT (stopped)" in status for status in statuses()))
+        for pid in pids:
+            wait_until_stopped(pid)
         yield
     finally:
         for pid in pids:
