@@ -229,7 +229,7 @@ Backups and archives of earlier releases open as they are. Once a new archiver h
 ## c86cc828
 
 This is the second design: shards are independent, behind routers that store nothing. **It cannot run beside 0.1, or on its data folders.** To upgrade, stop the gateways,
-take a backup with 0.1, and [restore it](../docs/operating/backup.md#from-earlier-releases) with this release. Retries keep their first answers and positions.
+take a backup with 0.1, and [restore it](../docs/operating/upgrading.md#old-backups) with this release. Retries keep their first answers and positions.
 
 **The same holds for a cluster that runs an earlier build of this design,** up to d9d9461a, since the formats of the data folders, the arbiter's records and the messages have changed. Old folders are refused, and left as they are.
 Stop the gateways, take a backup with the old build, let the archiver and the feed's readers get past it, and [restore it](../docs/operating/backup.md#restoring) with this one.
