@@ -2,7 +2,7 @@
 
 One file for each decision: the problem and how we knew, the options with their numbers, the choice, and our wrong guesses. Entries tell
 what was true when they were written; [docs/](../docs/) says what is true now. For a first look, read [independent-shards](decisions/independent-shards.md), [arbiter](decisions/arbiter.md),
-[peak](runs/peak.md) and [bugs](bugs/early-bugs.md). [main-job](decisions/main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
+[peak](runs/peak.md) and [the root causes of our bugs](causes/README.md). [main-job](decisions/main-job.md) says what "the peak" and "Kestrel" are. A grid of 2x4 is two replicas of four shards.
 Older entries use [older words and paths](#old-words-and-paths).
 
 A figure with no commit beside it is from the code as it stood when the figure was written down, which `git blame` shows. Where both
