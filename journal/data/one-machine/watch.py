@@ -6,6 +6,7 @@
 """
 
 import glob
+import itertools
 import json
 import re
 import shutil
@@ -144,7 +145,7 @@ def slow_ticks(p99: list[float], span: range, ticks: Ticks) -> None:
 def logs(folder: str, started: float, span: range) -> None:
     said: dict[str, list[str]] = defaultdict(list)
     for path in Path(folder).rglob("*.log"):
-        for match in re.finditer(r"^(\d{4}-\S+Z)\s+(.*)", path.read_text(), re.M):
+        for match in re.finditer(r"^(\d{4}-\S+Z)\s+(.*)", path.read_text(), re.MULTILINE):
             at = datetime.fromisoformat(match[1]).timestamp() - started
             if int(at * 10) in span:
                 said[re.sub(r"[\d.]+", "", re.sub(r"^\w+ (node\S+ )?", "", match[2]))[:22]].append(f"{at:.1f}")
@@ -178,7 +179,7 @@ def main() -> None:
     started, step = report["started_ns"] / 1e9, report["steps"][0]
     origin, span = started - offset, range(int(step["from_s"] * 10), int(step["to_s"] * 10))
     ticks: Ticks = defaultdict(lambda: defaultdict(float))
-    for (began, before), (ended, after) in zip(samples, samples[1:]):
+    for (began, before), (ended, after) in itertools.pairwise(samples):
         first, last = int((began - origin) * 10), int((ended - origin) * 10)
         share = 1.0 if first == last else (origin + (first + 1) / 10 - began) / (ended - began)
         for name in after:
