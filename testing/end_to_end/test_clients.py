@@ -154,6 +154,16 @@ def test_extreme_values_survive_and_a_profile_is_not_taken_for_an_amount(client)
     assert client.read_profile(card - 1).profile is None
 
 
+def test_a_transfer_is_returned_until_its_payee_exists(client, card):
+    payee, transfer = secrets.randbits(64), new_id()
+    assert gist(client.transfer(card, new_id(), 300, to=payee)) == ("unknown_payee", 10_000, None)
+    assert client.open(payee, new_id(), 0)
+    assert client.transfer(card, transfer, 300, to=payee) == client.transfer(card, transfer, 300, to=payee)
+    assert [client.balance(account).balance for account in (card, payee)] == [9_700, 300]
+    with pytest.raises(ValueError, match="is the payer"):
+        client.transfer(card, new_id(), 1, to=card)
+
+
 def test_the_events_of_a_purchase_count_once(cluster, client, card):
     purchase, euros = new_id(), client.with_annotations(currency=978, merchant="AIRLINE", category=4511)
     assert client.set_currency(card, new_id(), 978)

@@ -51,6 +51,6 @@ def test_addresses_can_be_given_by_hand_and_a_failure_to_connect_says_what_is_wr
             jvm.card_key(tmp_path / "missing.key")
 
 
-def test_each_outcome_has_the_same_code_as_in_python():
+def test_the_outcomes_are_pythons_but_for_two_that_no_caller_gets():
     listed = re.findall(r"(?m)^    ([A-Z_]+)\((\d+)\),", (ROOT / "clients/java/java/clockwork/Outcome.java").read_text())
-    assert listed and all(Outcome[name].value == int(code) for name, code in listed)
+    assert listed == [(it.name, str(it.value)) for it in Outcome if it.name not in ("VERDICT_LOST", "IN_TRANSIT")]

@@ -39,17 +39,6 @@ def gist(decision):
     return str(decision.outcome), decision.balance, decision.amount
 
 
-def test_a_transfer_is_returned_until_its_payee_exists(client, card):
-    payee, transfer = card + 10**17, new_id()
-    assert gist(client.transfer(card, new_id(), 300, to=payee)) == ("unknown_payee", 10_000, None)
-    assert client.open(payee, new_id(), 0)
-    assert client.transfer(card, transfer, 300, to=payee) == client.transfer(card, transfer, 300, to=payee)
-    assert [client.balance(account).balance for account in (card, payee)] == [9_700, 300]
-    for wrong in (card, -1):
-        with pytest.raises(ValueError, match="^`?to"):
-            client.transfer(card, new_id(), 1, to=wrong)
-
-
 def test_each_payment_of_a_batch_has_its_own_result_and_a_mistake_sends_none(cluster, client, card):
     used = new_id()
     client.credit(card, used, 5)
@@ -101,6 +90,7 @@ def test_a_bad_argument_is_named_and_changes_nothing(client, card):
         (ValueError, "amount must be from 1 to", lambda: client.credit(card, id, 2**63)),
         (TypeError, "account must be an int, not str$", lambda: client.balance(str(card))),
         (ValueError, r"account must be from 0 to 2\*\*64 - 1$", lambda: client.balance(2**64)),
+        (ValueError, "^to must be from 0", lambda: client.transfer(card, id, 1, to=-1)),
         (TypeError, "id must be a UUID.*not NoneType", lambda: client.authorize(card, None, 1)),
         (ValueError, "id must begin with the time", lambda: client.authorize(card, random_id, 1)),
         (TypeError, "hold must be a UUID.*not str", lambda: client.capture(card, id, 1, hold=str(id))),

@@ -61,6 +61,7 @@ fn of_account(client: &Client, method: &str, it: &mut Arguments) -> Result<Pendi
         "event" => client.event(account, id, event(it)?),
         "open" => client.open(account, id, it.signed()?, it.signed()?, it.bytes()?),
         "credit" => client.credit(account, id, it.number()?),
+        "transfer" => client.transfer(account, id, it.account()?, it.number()?),
         "setCurrency" => client.set_currency(
             account,
             id,

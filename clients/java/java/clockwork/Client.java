@@ -209,6 +209,12 @@ public final class Client implements AutoCloseable {
         return change("credit", account, id, it -> it.number(Check.amount(amount)));
     }
 
+    /** Moves {@code amount} to another account of the same currency: both sides or neither. It cannot be reversed. */
+    public CompletableFuture<Decision> transfer(long account, UUID id, long amount, long to) {
+        Check.that(to != account, "to is the payer; a transfer needs two accounts");
+        return change("transfer", account, id, it -> it.number(to).number(Check.amount(amount)));
+    }
+
     /** Credits a refund that has cleared. */
     public CompletableFuture<Decision> postRefund(long account, UUID id, long amount) {
         return change("postRefund", account, id, it -> it.number(Check.amount(amount)).flag(false));
