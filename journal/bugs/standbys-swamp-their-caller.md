@@ -1,0 +1,25 @@
+# Two dozen standbys swamp the replica that calls them
+
+Severity: stall. Status: open. Date: 2027-01-10.
+
+**Who found it.** The first attempt at [a run on 64 machines](../runs/where-the-time-goes.md), on `e5a609ba`. It had eight shards and 24 spares, which is about what a doubling needs beforehand.
+
+**How it showed.** Half a minute into the opening of accounts, a replica of one shard was silent for a moment. From then on that shard applied about 40 requests a second, and it stayed so for 12 minutes. A second shard joined it after six.
+Both replicas were members and `serving` all the time, and no epoch changed. Each sent 450 MB/s where it had sent 20, and read as much from its disk. Each spare received 45 MB/s and 13,000 datagrams a second. The voters shared the spares' machines, and were often out of reach.
+
+Within 3 s of killing 20 of the spares, the shards applied 600,000 requests a second again.
+
+**Cause.** A replica that finds a member late calls the standbys, and each one that answers fetches the log from it. `node/calls.rs` has standbys answer in turn only if a *spare* has more than eight shards. Nothing limits how many answer one *shard*.
+So all 24 fetched at once, and exchanged frames with each other. That filled the replicas' links, each replica went on finding the other late, and the call never ended.
+The shard logged only 10 kB/s meanwhile, so the standbys must have fetched the same entries again and again. We did not find out why, and that may be a second bug.
+
+Up to eight shards have one group of spares, so any such cluster with many spares is exposed. With four spares there was no collapse, and eight were not tried. Release 0.4 was not tried with so many.
+
+**What to do meanwhile.** Add the spares for a split just before it, and split a few shards at a time. If a shard has collapsed, stop all but a few standbys.
+
+**What was tried.** The commit "Have a crowd of standbys answer a call in turn" is kept out of the tree, and [its patch](../data/where-the-time-goes/crowd.patch) is in the data. With more than eight spares, standbys answer in turn, those in the caller's zone come last, and each answer doubles the wait of the rest.
+On the same machines it opened accounts for 55 s, and no replica sent more than 27 MB/s. That is too short to call it a fix. `clockwork wait` then took 44 s instead of 4 on the new cluster, and accounts opened at about half the speed that they had with four spares. It has not run in the simulator.
+
+The missing rule is probably simpler: a replica should serve the log to only a few standbys at once, and choose them itself, as it alone knows their sites.
+
+**Tests.** None yet. A scenario needs a link of limited speed at the replicas, two dozen spares and one pause.
