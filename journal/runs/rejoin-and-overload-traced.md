@@ -1,6 +1,6 @@
 # Why is a large rejoin slow, and what follows an overload?
 
-**A rejoin on one machine mostly measures the one disk that all its processes share.** With its folder elsewhere, and a higher least rate, a blank replica set was back in 32 s instead of 61. **The target of 30 s is missed, and no fix has been made.**
+**A rejoin on one machine probably measures the one disk that all its processes share.** With its folder elsewhere, and a higher least rate, a blank replica set was back in 32 s instead of 61. **The target of 30 s is missed, and no fix has been made.**
 After an overload, the long latencies end within 1.0 s. Date: 2027-01-10.
 
 The machine, the build and [the results](../data/questions-by-datagram/runs.txt) are those of [questions-by-datagram.md](../decisions/questions-by-datagram.md). Each case ran once, and every check was clean.
@@ -13,6 +13,8 @@ The machine, the build and [the results](../data/questions-by-datagram/runs.txt)
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | As it is | 60.7 | 30.1 | 30.3 | 90 | 232 | 0 | 107 |
 | The joiner's folder in memory, the old one only renamed, and a copy in at most 20 s | 31.8 | 15.5 | 14.7 | 26 | 114 | 0 | 4.6 |
+
+The runs differ in three ways at once, and the host took far more from the first. An earlier run like the first took 56 s with only 1.3 s stolen.
 
 ### The refusals
 
