@@ -27,7 +27,8 @@
 
 ## The simulator's tail
 
-Its stage took 717 s for 12,900 s of CPU on 32 cores. Three tests of over 300 s on one thread began only after all 525 scenarios. They now start first, and the two campaigns, which use every core, start last. No test or seed has changed.
+Its stage took 717 s for 12,900 s of CPU on 32 cores. Three tests of over 300 s on one thread began only after all 525 scenarios. We guessed that starting them first, and the two campaigns last, would end the tail. By itself that gained nothing: the next run took 758 s, as `feeding_what_is_not_committed_is_caught` alone needs 640 s of CPU, and the next longest test ended after 461 s.
+That test now tries the same seeds eight at a time, and took 248 s alone. The whole stage has not been timed since. Only its 498th seed of 600 shows the planted bug, so a change in the draws may lose it. It needs a scripted scenario.
 We left the order of the tests on real processes alone, as another order puts other clusters side by side.
 
 ## Which shard has an account
@@ -47,5 +48,5 @@ Only a build with the test rigs reads the variable. Clusters that release 0.4 ma
 
 Running a script again when it could not set its stage would have passed CI at once. It would also have hidden the panic above, which showed only as a lost stage.
 
-`test_archivers.py` waits 90 s for two more files from an archiver whose bucket is moto. With a core for the test, moto answered 46 calls a second, and a file came every 3 to 11 s. At a load average of 500 it answered 12, and the wait ran out. We kept the limit.
+`test_archivers.py` waits 90 s for two more files from an archiver whose bucket is moto. With a core for the test, moto answered 46 calls a second, and a file came every 3 to 11 s. At a load average of 500 it answered 12, and the wait ran out. In a whole run of CI the test took 37 s, so we kept the limit.
 `test_archive.py::test_the_guide_shows_what_happens` failed once at that load, and its output was lost. Its query raises an error while a shard's archive lags by 10 s, but we could not show that this was the cause.
