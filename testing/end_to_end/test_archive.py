@@ -6,6 +6,7 @@ import re
 import signal
 import sys
 from datetime import UTC, datetime
+from itertools import dropwhile
 from uuid import UUID
 
 import boto3
@@ -16,6 +17,7 @@ from clients import Curl, about, message, new_key
 from documents import blocks, run
 from processes import Cluster, eventually
 from test_documents import assert_session_works, assert_shows
+from test_feed import shard_of
 
 LOAD = "load --accounts 1000 --opening-balance 100000 --limit 0 --gateways 4 --rate 5000 --mix cards"
 REFERENCE = {"retrieval_number": "700512000017", "merchant": "CAFE ON THE WAY", "category": "5812"}
@@ -260,8 +262,10 @@ def test_it_has_the_whole_feed_once_through_kills_of_the_archiver_and_a_failover
     query = f"SELECT * EXCLUDE (time, date), epoch_us(time) AS time_micros FROM '{published}' ORDER BY slot, place"
     result = duckdb.sql(query)
     rows = [dict(zip(result.columns, row)) for row in result.fetchall()]
-    for row, line in zip(rows, feed):
+    # Holds go on expiring, and each shard's files may end at another of those.
+    ends = {shard_of(row["place"]): (row["slot"], row["place"]) for row in rows}
+    is_covered = lambda line: (line["slot"], line["place"]) <= ends[shard_of(line["place"])]
+    for row, line in zip(rows, filter(is_covered, feed), strict=True):
         given = {name: value.hex() if isinstance(value, bytes) else value for name, value in row.items() if value is not None}
         assert given | {name: line[name] for name in ("position", "bookmark")} == {"arrears_change": 0} | line
-    # The later reader's own barrier may have let holds expire.
-    assert 10_000 < len(rows) <= len(feed) and all(line["kind"] == "expire_hold" for line in feed[len(rows) :])
+    assert len(rows) > 10_000 and all(line["kind"] == "expire_hold" for line in dropwhile(is_covered, feed))

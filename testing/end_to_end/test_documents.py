@@ -1,7 +1,11 @@
 """The examples, run as they are written, but for the ports."""
 
 import re
+import socket
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager, suppress
 from types import SimpleNamespace
 
 from documents import blocks, run
@@ -58,10 +62,41 @@ def test_the_iso8583_guide_shows_what_happens(tmp_path):
         assert_shows(run(cluster, sys.executable, "-c", script), re.findall(r"(?m)^print.*  # (.*)$", script))
 
 
+@contextmanager
+def ports_kept(copied):
+    """Keeps other clusters off the ports of one that ends, as `restore` takes any listener there for that one.
+
+    `dev` locks each process's ports by binding the one below them for UDP. This takes those locks as soon as they are free.
+    """
+
+    def keep():
+        wanted = {}
+        # The key is copied after the cluster file.
+        while not wanted and not is_over.wait(0.02):
+            if (copied / "card.key").exists():
+                ports = re.findall(r'(?m)^(?:frames|address) = "127.0.0.1:(\d+)"', (copied / "cluster.toml").read_text())
+                wanted = {int(port) - 1: locks.enter_context(socket.socket(type=socket.SOCK_DGRAM)) for port in ports}
+        while wanted and not is_over.wait(0.001):
+            for port in list(wanted):
+                with suppress(OSError):
+                    wanted[port].bind(("127.0.0.1", port))
+                    del wanted[port]
+
+    is_over = threading.Event()
+    with ExitStack() as locks, ThreadPoolExecutor() as pool:
+        keeper = pool.submit(keep)
+        try:
+            yield
+        finally:
+            is_over.set()
+        keeper.result()
+
+
 def test_the_guide_to_a_card_programme_shows_what_happens(tmp_path):
     # A busy host needs small budgets, and patience.
     sizes = "--set log_bytes=16MiB --set account_memory=16MiB --set id_memory=32MiB --set crash_after=5000 --set hung_after=30000"
     session = re.sub(r"--dir ledger|(?<=vault )--dir restored", rf"\g<0> {sizes}", blocks("start/card-programme.md", "console"))
     session = re.sub(r"clockwork (control|statement|credit|balance|card link|card block)[^|\n]*", rf"\g<0> --deadline-ms {TIMEOUT}000 ", session)
     (tmp_path / "till.py").write_text(blocks("start/card-programme.md", "python"))
-    assert_session_works(SimpleNamespace(folder=tmp_path), "$ trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + session, timeout=3 * TIMEOUT)
+    with ports_kept(tmp_path / "safe"):
+        assert_session_works(SimpleNamespace(folder=tmp_path), "$ trap 'kill $(jobs -p) 2>/dev/null || true' EXIT\n" + session, timeout=3 * TIMEOUT)

@@ -42,7 +42,7 @@ def gist(decision):
 def test_each_payment_of_a_batch_has_its_own_result_and_a_mistake_sends_none(cluster, client, card):
     used = new_id()
     client.credit(card, used, 5)
-    payments = [(card, new_id(), 450), (card, new_id(), 20_000), (card, used, 7), (card + 2**50, new_id(), 1)]
+    payments = [(card, new_id(), 450), (card, new_id(), 20_000), (card, used, 7), (card ^ 2**50, new_id(), 1)]
     for wrong in [(card, new_id(), 0)], [(card, new_id(), 1) for _ in range(997)]:
         with pytest.raises(ValueError, match="nothing was sent"):
             client.authorize_many(payments + wrong)

@@ -7,7 +7,7 @@ import ssl
 
 import pytest
 from clients import Curl, Line, life_cycle, message, metric, new_key
-from processes import TIMEOUT, Cluster, eventually, has_ended
+from processes import TIMEOUT, Cluster, children_of, eventually, has_ended
 
 
 def callers(cluster, edge, name):
@@ -211,8 +211,10 @@ def test_a_process_that_is_killed_beside_an_older_list_keeps_a_revoked_holder_ou
         eventually("the copies", lambda: {it.parent.name for it in tmp_path.rglob("revocations-*")} >= {*processes, "edge-1"})
         path.write_text(before)
         edge.kill()
-        cluster.dev.kill()
-        eventually("their end", lambda: all(has_ended(pid) for _, pid in processes.values()))
+        # `dev` itself stays, since it keeps other clusters off these ports.
+        for pid in (children := children_of(cluster.dev.process.pid)):
+            os.kill(pid, signal.SIGKILL)
+        eventually("their end", lambda: all(map(has_ended, [*children, *(pid for _, pid in processes.values())])))
         for name, (command, _) in processes.items():
             cluster.start(f"{command} --name {name}")
         eventually("the notes", lambda: {it.split(":")[0] for it in cluster.status()["notes"] if "revoked.pem" in it} == {*processes})
