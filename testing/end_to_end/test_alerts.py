@@ -41,6 +41,7 @@ def other_metrics(cluster, card, tmp_path):
     lines = f"archive --to {tmp_path}/archive", f"backup --follow --to {tmp_path}/backup"
     readers = [cluster.start(f"{line} --metrics 127.0.0.1:0") for line in lines]
     urls = cluster.status()["edges"][0]["metrics_url"], *(it.wait_for(r"metrics at (\S+)\n")[1] for it in readers)
+    eventually("the archiver's first count", lambda: b"archive_open_exceptions" in urlopen(urls[1]).read())
     yield "".join(urlopen(url).read().decode() for url in urls)
     for reader in readers:
         reader.kill()
