@@ -27,7 +27,7 @@ The fix costs users who join files on purpose a loop, and those whose files end 
 One case remains that no reader can see: a part that is nothing but a title or a trailer, which has run into the last value of the part before. The file is then the same as a sound one with that value.
 
 A fourth test tried about 170 more variants, and two ended with the exit code 0. A short first part whose values were set off by spaces or colons, or written as `="700"`, passed for titles, and its rows were dropped.
-A line above the header now counts as a row if its first value has a digit and it has two numbers, whatever lies between them. Counting runs of digits alone would have refused every title with a date.
+A line above the header now counts as a row if its first value has a digit and it has two numbers, whatever lies between them, or if it has two numbers side by side, as `Ada 7 100` has. Counting runs of digits alone would have refused every title with a date.
 And a header with unknown names, `account_number;amount_cents`, ran into a reference, which may now have no separator. Allowing only letters and digits would also catch a title,
 but users of 0.4 whose references have spaces would then have to change them, and a changed reference can be posted again. `files/first_part_with_spaces_is_taken_for_titles.py` and `files/header_with_longer_names_runs_into_a_reference.py` show both.
 

@@ -29,12 +29,17 @@ pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+2
 /// How a number must be written.
 pub const PLAIN: &str = "in the digits 0 to 9, with no point, unit or separator of thousands";
 
-/// Whatever sets its values off, a row begins with one that has a digit, and has two numbers. A title begins with a word.
+/// Whatever sets its values off, a row has two numbers. Those of a title are a date or a time, so they follow a word, and no space alone parts them.
 fn is_row_of_another_format(line: &[u8]) -> bool {
-    let is_in_value = |byte: &u8| byte.is_ascii_alphanumeric() || b"-./".contains(byte);
-    let mut values = line.split(|byte| !is_in_value(byte)).filter(|value| !value.is_empty()).peekable();
-    values.peek().is_some_and(|first| first.iter().any(u8::is_ascii_digit))
-        && values.filter(|value| value.iter().all(u8::is_ascii_digit)).count() >= 2
+    let values = |within: &[u8]| {
+        let values = line.split(|byte| !byte.is_ascii_alphanumeric() && !within.contains(byte));
+        Vec::from_iter(values.filter(|value| !value.is_empty()))
+    };
+    let is_number = |value: &&[u8]| value.iter().all(u8::is_ascii_digit);
+    let all = values(b"-./");
+    let begins_as_a_row = all.first().is_some_and(|first| first.iter().any(u8::is_ascii_digit));
+    begins_as_a_row && all.into_iter().filter(is_number).count() >= 2
+        || values(b"-./:").windows(2).any(|pair| pair.iter().all(is_number))
 }
 
 /// A line of the file, counted from 1 as an editor does.
@@ -474,6 +479,16 @@ mod tests {
     }
 
     #[test]
+    fn a_title_may_have_a_date_and_a_time() {
+        for title in
+            ["Clearing of 10 January 2027", "Exported 2027-01-10 12:30:00", "10.01.2027", "Page 1 of 3"]
+        {
+            let text = format!("{title}\naccount,amount\n8,5\n");
+            assert_eq!(Records::new(text.as_bytes(), &COLUMNS).unwrap().advance().unwrap(), Some(Line(3)));
+        }
+    }
+
+    #[test]
     fn what_is_passed_over_is_remarked_on() {
         let records =
             Records::new(&b"Monday\n\naccount,town,amount,currency,old currency\n"[..], &COLUMNS).unwrap();
@@ -538,6 +553,7 @@ mod tests {
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("7 100\naccount,amount\n8,5\n", "line 1 looks like a row"),
+            ("Name Konto Betrag\nAda 7 100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("Konto:Betrag\n7:100\naccount,amount\n8,5\n", "line 2 looks like a row"),
             ("=\"7\";=\"100\"\naccount,amount\n8,5\n", "line 1 looks like a row"),
             ("Name,Ort,Konto,Betrag\nAda,Bonn,7,100\naccount,amount\n8,5\n", "line 2 looks like a row"),
