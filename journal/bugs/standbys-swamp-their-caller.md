@@ -22,4 +22,5 @@ On the same machines it opened accounts for 55 s, and no replica sent more than 
 
 The missing rule is probably simpler: a replica should serve the log to only a few standbys at once, and choose them itself, as it alone knows their sites.
 
-**Tests.** None yet. A scenario needs a link of limited speed at the replicas, two dozen spares and one pause.
+**Tests.** The scenario `crowd-of-standbys-answers-one-call` is expected to fail. After one pause, the busiest process has 9,000 datagrams a second with 4 spares, 14,400 with 8, and 41,500 with 24.
+It shows the crowd, but not the collapse: with 70 to 150 µs for each datagram, the simulated shard recovered. That probably takes a limit on all of a replica's links together.
