@@ -31,15 +31,12 @@ pub const PLAIN: &str = "in the digits 0 to 9, with no point, unit or separator 
 
 /// Whatever sets its values off, a row has two numbers. Those of a title are a date or a time, so they follow a word, and no space alone parts them.
 fn is_row_of_another_format(line: &[u8]) -> bool {
-    let values = |within: &[u8]| {
-        let values = line.split(|byte| !byte.is_ascii_alphanumeric() && !within.contains(byte));
-        Vec::from_iter(values.filter(|value| !value.is_empty()))
-    };
+    let split = |parts: fn(&u8) -> bool| Vec::from_iter(line.split(parts).filter(|it| !it.is_empty()));
     let is_number = |value: &&[u8]| value.iter().all(u8::is_ascii_digit);
-    let all = values(b"-./");
-    let begins_as_a_row = all.first().is_some_and(|first| first.iter().any(u8::is_ascii_digit));
-    begins_as_a_row && all.into_iter().filter(is_number).count() >= 2
-        || values(b"-./:").windows(2).any(|pair| pair.iter().all(is_number))
+    let values = split(|byte| !byte.is_ascii_alphanumeric() && !b"-./".contains(byte));
+    let begins_as_a_row = values.first().is_some_and(|first| first.iter().any(u8::is_ascii_digit));
+    begins_as_a_row && values.into_iter().filter(is_number).count() >= 2
+        || split(u8::is_ascii_whitespace).windows(2).any(|pair| pair.iter().all(is_number))
 }
 
 /// A line of the file, counted from 1 as an editor does.
