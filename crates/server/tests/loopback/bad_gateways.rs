@@ -223,7 +223,7 @@ fn invalid_requests_are_refused_before_they_take_any_of_the_in_flight_limit() {
     let padded = |kind| Request { payload: &[0; Request::MAX_PAYLOAD_BYTES], ..request(kind, 1) };
     let zero = request(Kind::AUTHORIZE, 0);
     for invalid in
-        [padded(Kind::AUTHORIZE), padded(Kind::READ), padded(Kind::PLACE_HOLD), zero, request(Kind(99), 1)]
+        [padded(Kind::AUTHORIZE), padded(Kind::READ), padded(Kind::PLACE_HOLD), zero, request(Kind(125), 1)]
     {
         gateway.send(20, invalid).unwrap();
         assert_eq!(gateway.answers(20), [(Outcome::INVALID, 0); 20]);
