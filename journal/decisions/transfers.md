@@ -57,10 +57,10 @@ Five planted bugs are each caught within ten seeds. Of 2,200 seeds, none broke c
 
 No transfer appears in the last two, but nothing proves that they played no part.
 
-The simulator's checks were changed in these ways. A second reader found runs without transfers as strict as before, and had the first two narrowed:
+The simulator's checks were changed in these ways. A second reader found runs without transfers as strict as before, and had the first narrowed:
 
-- `is_miss` does not count `in_transit`, and `demand_unhindered` allows a transfer to the troubled shard to be `overloaded`.
-- Until an upgrade has ended, a transfer's `invalid` counts as `unavailable`. The manual promised only the latter, until an outside check got `invalid` from routers of 0.4, which nothing can change, and during finalizing. Such runs have no transfers if they have routers without replicas.
+- `is_miss` does not count a transfer's `in_transit`, and `demand_unhindered` allows a transfer to the troubled shard to be `overloaded`.
+- Runs with an upgrade have no transfers if they have routers without replicas.
 - The feed must have `transfer_end`, and not the debit, as the answer to a returned transfer.
 - A transfer is not sent again once answers have been given up, and the final sum is not demanded after an accepted loss.
 
@@ -88,6 +88,9 @@ With a pair for each 2 KiB of `account_memory`, a small cluster that `init` had 
 
 ## Wrong guesses, and traps
 
+- We had the simulator count `invalid` as `unavailable` during an upgrade, and then wrote that into the manual, when an outside check got it from the new program. Both hid a fault. A router may hear of finalizing before the payer's shard has changed its rules, and that ledger must answer as 0.4 would.
+  The router now turns its `invalid` into `unavailable`, unless the ID is too far ahead, and the checks are strict again.
+- A courier can read the ledger only while that is not lent. Lending it again at once could have kept it away for a whole burst, so a ledger with debts or receipts waits for the next advance. That was found by reading, and no test shows it.
 - We took it that nothing else would read the new records. The settlement query would have counted transfers as takings, a lookup would have shown `ok` for a returned one, and the status page would have counted each `in_transit` as a failure.
 - A transfer's ID is its payer's, and the payee may use the same for a payment. The archive's lookups by ID therefore leave `transfer_in` out.
 - Two copies of the workspace that share a target folder reuse each other's crates. Our first count compared a build with itself.

@@ -27,10 +27,10 @@ Date: 2027-01-10. This is an independent test on real processes of the dev profi
 | 14 | 600 clients | 12,795 | 22 | None checked | | The first cluster held. The checker then gave `reconcile` a moment beyond the archive. |
 | 14 | The same again | Not counted | Not counted | 3 | 20 | Held, until a limit of 150 s ended the run |
 | 12 | An upgrade from 0.4, with routers | Not counted | 10 | None | | `invalid`, and the other six checks held |
-| 12 | The same, by the manual's new promise | 19,099 | 12 | 1 | 3 | Held |
+| 12 | The same, before that fix, with `invalid` excused | 19,099 | 12 | 1 | 3 | Held |
 
 Every run began with two shards, and split one. Beside processes of 0.4, 49 of 156 sound transfers were `invalid`, which a client takes as final. So were at least three while `upgrade --finalize` ran, with the new program everywhere.
-The simulator's checker rewrote that answer to `unavailable`, so it could not see this. The manual now allows both refusals until finalizing has ended, and so does the checker.
+The simulator's checker rewrote that answer to `unavailable`, so it could not see this. The new program's routers now answer `unavailable`, and both checkers demand that.
 
 Six more runs gave no verdict. Two ended at mistakes of the checker: it retried a transfer before finalizing, and overlooked that nodes shared a process. Another program's signal ended one.
 Three gave up on a request after 90 s, while three clusters shared about one core. Two of those requests were transfers, and the archive shows that both had ended. The client then ignored any answer that took over 0.3 s, and now takes it. Only seed 15 and the last run of seed 12 came after that change.

@@ -21,7 +21,7 @@ from random import Random
 
 import pyarrow.parquet
 from cluster import Cluster, Stuck, as_options, loopback, until
-from record import INVALID, READ, UNAVAILABLE, Request, now
+from record import READ, UNAVAILABLE, Request
 from transfer_clients import RING, Clients
 from transfer_promises import CHECKS, DEBIT, TRANSFER, Change, History, forgeries
 
@@ -110,16 +110,13 @@ class Life:
             self.counts[f"transfers with outcome {attempt.outcome} beside the old program"] += 1
             if attempt.is_decided():
                 raise Stuck(f"before finalizing, {attempt}")
+            # The old program knows no such kind of request, so it may call it `invalid` or `forbidden`.
+            if attempt.is_refused():
+                self.history.attempts[self.history.attempts.index(attempt)] = attempt._replace(outcome=UNAVAILABLE)
         clients.sends_transfers = not self.options.without_transfers
         clients.start(self.options.clients)
-        faults = asyncio.create_task(self.strike(2))
-        await self.insist("upgrade --finalize")
-        finalized = now()
-        await faults
+        await asyncio.gather(self.insist("upgrade --finalize"), self.strike(2))
         await clients.stop()
-        # Until then, the manual allows either refusal.
-        self.history.attempts[:] = [each._replace(outcome=UNAVAILABLE) if (each.request.kind, each.outcome) == (TRANSFER, INVALID) and each.sent < finalized
-                                    else each for each in self.history.attempts]
 
     async def restore(self, forebear: "Life", slot: int) -> None:
         await self.lay_out(self.random.randint(1, 3), self.options.replicas - 1)

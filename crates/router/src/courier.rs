@@ -69,8 +69,7 @@ impl Courier {
     /// Looks at what the `replica` of this process has, and hands the errands that are due to the `forwarder`.
     pub(crate) fn advance(&mut self, now: Moment, replica: &Node, forwarder: &mut Forwarder) {
         self.round.take_if(|round| round.epoch != replica.epoch() || !replica.is_member());
-        let ledger = replica.ledger().map(|it| it.transfers().stats());
-        if self.round.is_none() && ledger.is_none_or(|it| it.debts + it.receipts == 0) {
+        if self.round.is_none() && replica.ledger().is_none_or(|it| it.transfers().is_idle()) {
             return;
         }
         let Some(map) = forwarder.shard_map().filter(|_| replica.is_serving()) else { return };

@@ -91,6 +91,11 @@ impl Transfers {
         self.receipts.iter().map(|(&(_, transfer), &verdict)| (transfer, verdict))
     }
 
+    /// Whether it has no debt and no receipt, and so no work for a courier.
+    pub fn is_idle(&self) -> bool {
+        self.debts.is_empty() && self.receipts.is_empty()
+    }
+
     /// How much it keeps.
     pub fn stats(&self) -> TransferStats {
         TransferStats {

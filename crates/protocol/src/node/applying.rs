@@ -76,8 +76,9 @@ impl Node {
 
     /// In a burst the ledger has no time to spare, so it leaves with the next entries at once, and not at the end of the
     /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
+    /// A courier reads debts and receipts only in an advance, so a ledger that has any waits for that.
     fn lend_again(&mut self) {
-        if !self.is_calm() {
+        if !self.is_calm() || self.ledger().is_some_and(|it| !it.transfers().is_idle()) {
             return;
         }
         self.tend_ledger();

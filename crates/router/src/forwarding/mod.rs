@@ -127,6 +127,8 @@ struct Context {
     time_for_pacers: Option<UnixTime>,
     /// Whether that replica is no member. Its gateways have then been sent elsewhere, and most have repeated their requests there.
     is_deserted: bool,
+    /// About the latest ID that a ledger takes, as of the last tick. It only chooses between two refusals, so a wrong time is safe.
+    newest_id_millis: u64,
     /// The shards whose routes are active, in the order of their turns.
     active: Vec<ShardId>,
     turns: Turns,
@@ -270,6 +272,7 @@ impl Forwarder {
             is_setting_clock: false,
             time_for_pacers: None,
             is_deserted: false,
+            newest_id_millis: 0,
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot),
             round_of_routers: round_of_routers(&config),
@@ -441,6 +444,8 @@ impl Forwarder {
             let date = self.own_ledger_time.or_else(told).or(time.filter(|_| self.has_dated_slots));
             self.own_ledger_time = None;
             self.note_ledger_time(date);
+            self.cx.newest_id_millis =
+                self.ledger_millis.max(now.wall.millis()) + types::RequestId::MOST_MILLIS_AHEAD;
         }
         let mut active = std::mem::take(&mut self.cx.active);
         for shard in active.iter().filter(|&&shard| is_tick || self.stirred.contains(shard)) {

@@ -71,9 +71,7 @@ impl World {
         }
         self.demand("every shard uses the new version", |it| {
             it.upgrade.risen == it.grid().first_shards().collect()
-        })?;
-        self.checker.note_upgraded(self.now);
-        Ok(())
+        })
     }
 
     pub(super) fn take_step_of_upgrade(&mut self) -> Step {
