@@ -76,7 +76,15 @@ pub fn assert_remembers(within: &[&Record], cluster: &Cluster) {
     );
 }
 
-/// Backs up into `saved` while replica set 0, which it copies from, is killed. Loads follow each other from before it
+/// The replica that `backup` copies `shard` from. That is the one with the older checkpoint, so under load it may be either.
+fn source_of(backup: &mut Background, shard: u16) -> String {
+    eventually("the backup's source", || {
+        let output = backup.wait_for("copying the checkpoint");
+        (0..2).map(|it| format!("r{it}s{shard}")).find(|it| output.contains(&format!("from {it}")))
+    })
+}
+
+/// Backs up into `saved` while the replicas that it copies from are killed. Loads follow each other from before it
 /// until after it, and it returns when it began and their checked history.
 fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
     let folder = &harness.path().to_owned();
@@ -89,13 +97,13 @@ fn back_up_through_a_kill(harness: &mut Harness) -> (u64, Vec<Record>) {
     thread::scope(|scope| {
         let backup = scope.spawn(|| {
             let mut backup = Background::start(folder, "backup --to saved --rate 256KiB");
-            backup.wait_for("from r0s1");
+            let sources = [0, 1].map(|shard| source_of(&mut backup, shard));
+            println!("the backup copies from {sources:?}");
             eventually("some parts", || {
                 (fs::read_dir(folder.join("saved")).unwrap().count() > 20).then_some(())
             });
-            let sources = ["r0s0", "r0s1"];
             let kill = |harness: &mut Harness| {
-                harness.kill_together(sources);
+                harness.kill_together(sources.iter().map(String::as_str));
                 assert!(!folder.join("saved/manifest").exists(), "the source dies during the backup");
                 Ok(())
             };
