@@ -11,11 +11,12 @@ from lib import Wire, give_up, message, new_id, reach
 from memory import miscompute
 
 BIT, AMOUNT, UNKNOWN_ACCOUNT = 1 << 26, 5, 99
-BALANCES = {account: 0x2A5B6C7 + 1000 * account for account in range(1, 9)}
+# One for each try. Over half of the tries miss the stage, as the pledge is written only with the record.
+BALANCES = {account: 0x2A5B6C7 + 1000 * account for account in range(1, 61)}
 LOG_BYTES = 8 << 20
 # A read of the log that comes after the openings and before the payment.
 MID_REPLAY = r"/log [23]\d{6} "
-# In so long a slot, a pledge is written with its entry even on a busy host.
+# In so long a slot, a busy host does not keep a pledge from being written with its entry.
 CALM = {"slot_micros": 50_000, "crash_after": 40, "hung_after": 60, "evict_slow_replicas": "false", "replace_after_millis": 900_000}
 
 
@@ -65,6 +66,7 @@ class Pledged(Ledger):
         # The next entry's batch says that the payment is committed.
         wire.s.sendall(message(lib.request(1, 3, new_id(), UNKNOWN_ACCOUNT)))
         until(lambda: committed() >= slot, 1.5)
+        print(f"account {account}: outcome {outcome} in slot {slot}, and the commit mark is {committed() - slot} slots later", flush=True)
         if is_staged := outcome == 1 and committed() == slot:
             self.sig("r0s0", signal.SIGSTOP), self.kill("r1s0"), self.kill("r0s0")
         is_over.set(), trap.release()
