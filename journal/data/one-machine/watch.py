@@ -59,7 +59,6 @@ def disk(trace: str, origin: float, span: range, ticks: Ticks) -> None:
     times: dict[str, list[float]] = defaultdict(list)
     sizes: Counter[str] = Counter()
     logged: set[str] = set()
-    busy = since = 0.0
     for match in filter(None, map(EVENT.match, lines)):
         thread, when, event, flags, sector, sectors = match.groups()
         at, key = float(when) - origin, ("F", "") if flags == "FF" else (flags[0], sector)
@@ -68,13 +67,11 @@ def disk(trace: str, origin: float, span: range, ticks: Ticks) -> None:
         if event == "queue":
             logged |= {sector} if thread == "disk-log" else set()
         elif event == "issue":
-            since = since if flying else at
             kind = key[0] + ("m" if "M" in flags else "" if key[0] != "W" else "log" if sector in logged else "")
             logged.discard(sector)
             flying[key] = (at, kind, int(sectors) * 512)
         elif key in flying:
             began, kind, size = flying.pop(key)
-            busy += 0 if flying else at - since
             times[kind].append(1e3 * (at - began))
             sizes[kind] += size
             tick = int(began * 10)
@@ -84,7 +81,7 @@ def disk(trace: str, origin: float, span: range, ticks: Ticks) -> None:
     seconds = len(span) / 10
     ticks.pop("FMB", None)
     each = (f"{k} {len(v) / seconds:.0f}/s {sizes[k] / seconds / 1e6:.0f}MB {quantiles(v)}" for k, v in times.items() if len(v) > 5 * seconds)
-    print(f"disk busy {busy / seconds:.2f};", "; ".join(each))
+    print("disk", "; ".join(each))
 
 
 def summary(report: Any) -> None:
@@ -94,10 +91,9 @@ def summary(report: Any) -> None:
         *(f"{step[it + '_ms']:.1f}" for it in ("p50", "p99", "p999", "max")),
         f"cores {sum(usage['node_cores'].values()):.1f} load {sum(usage['load_cores'].values()):.1f} steal {usage['steal_s']:.1f}",
         f"late {step['late_p99_ms']:.1f} refused {step['refused']} unknown {step['unknown']} evict {usage['evictions']}",
-        f"ckpt {usage['checkpoints']} msg {usage['messages_per_s'] / 1e3:.0f}k",
+        f"checked {report['check'].get('records')} ckpt {usage['checkpoints']} msg {usage['messages_per_s'] / 1e3:.0f}k",
         step.get("archiver") or "",
     )
-    print("10s:", *(f"{it['p99_ms']:.1f}" for it in step["windows"]))
     stages = usage.get("stages", []) + [[it, usage[it]] for it in ("inside", "sync", "loan", "core_lateness") if it in usage]
     print(*(f"{name[:4]} {it['p50_ms']:.2f}/{it['p99_ms']:.1f}" for name, it in stages))
     cores = usage["node_cores_by_thread"].items()
@@ -108,13 +104,13 @@ def brief(report: Any) -> None:
     step = report["steps"][0]
     usage = step["usage"]
     cores = {name: sum(it.values()) for name, it in usage["node_cores_by_thread"].items()}
-    stages = dict(usage["stages"])
+    stages = dict(usage.get("stages", []))
     print(
         *(f"{step[it + '_ms']:.2f}" for it in ("p50", "p99", "p999")),
         f"cores {sum(usage['node_cores'].values()):.2f}",
         *(f"{name[0]}{cores.get(name, 0):.2f}" for name in ("router", "core", "ledger", "disk-log")),
-        f"steal {usage['steal_s']:.1f} ref {step['refused']} ev {usage['evictions']}",
-        *(f"{name[:3]} {stages[name]['mean_ms']:.2f}/{stages[name]['p99_ms']:.1f}" for name in ("ledger", "sync", "agreement", "reply")),
+        f"steal {usage['steal_s']:.1f} ref {step['refused']} ev {usage['evictions']} checked {report['check'].get('records')}",
+        *(f"{name[:3]} {stages[name]['mean_ms']:.2f}/{stages[name]['p99_ms']:.1f}" for name in ("ledger", "sync", "agreement", "reply") if stages),
         *([f"arch {it['cores']:.1f} behind {it['most_behind_s']:.1f}"] if (it := step.get("archiver")) else []),
     )
 
@@ -137,26 +133,43 @@ def slow_ticks(p99: list[float], span: range, ticks: Ticks) -> None:
             print(f">{low} n={len(chosen)}", *(f"{statistics.fmean(ticks[n][it] for it in chosen):.1f}" for n in names))
     worst: list[int] = []
     for tick in sorted(span, key=lambda it: -p99[it]):
-        if len(worst) < 4 and all(abs(tick - it) > 10 for it in worst):
+        if len(worst) < 7 and all(abs(tick - it) > 10 for it in worst):
             worst.append(tick)
             print(f"@{tick / 10} {p99[tick]:.0f}:", *(f"{max(ticks[n][tick], ticks[n][tick + 1]):.0f}" for n in names))
 
 
-def logs(folder: str, started: float, span: range) -> None:
+def logs(folder: str, started: float, span: range, ticks: Ticks) -> None:
     said: dict[str, list[str]] = defaultdict(list)
     for path in Path(folder).rglob("*.log"):
         for match in re.finditer(r"^(\d{4}-\S+Z)\s+(.*)", path.read_text(), re.MULTILINE):
             at = datetime.fromisoformat(match[1]).timestamp() - started
             if int(at * 10) in span:
-                said[re.sub(r"[\d.]+", "", re.sub(r"^\w+ (node\S+ )?", "", match[2]))[:22]].append(f"{at:.1f}")
-    for line, times in list(said.items())[:4]:
-        print(line, *times[:6])
+                said[re.sub(r"[\d.]+", "", re.sub(r"^\w+ (node\S+ )?", "", match[2]))[:22]].append(f"{at:.0f}")
+                ticks["checkpoint"][int(at * 10)] += "checkpoint at" in match[2]
+                ticks["epoch"][int(at * 10)] += "adopted epoch" in match[2]
+    for line, times in said.items():
+        if line.startswith(("standing by", "adopted")):
+            print(line[:11], len(set(times)), *sorted(set(times), key=int)[:8])
+
+
+def spans(windows: Any, first: int, ticks: Ticks) -> None:
+    """Each 10 s: its p99, and whether it had 0.5 s stolen, slow writes in a tenth of its ticks, a checkpoint, a new epoch."""
+    for number, window in enumerate(windows):
+        its = range(first + 100 * number, first + 100 * (number + 1))
+        marks = {
+            "s": sum(ticks["steal"][it] for it in its) >= 500,
+            "d": sum(ticks["Wlogmax"][it] > 3 for it in its) >= 10,
+            "c": any(ticks["checkpoint"][it] for it in range(its.start, its.stop + 80)),
+            "e": any(ticks["epoch"][it] for it in its),
+        }
+        print(f"{window['p99_ms']:.1f}" + "".join(mark for mark, is_so in marks.items() if is_so), end=" ")
+    print()
 
 
 def main() -> None:
     is_traced, is_brief = sys.argv[1] == "--trace", sys.argv[1] == "--brief"
     command = [*sys.argv[1 + (is_traced or is_brief) :], "--json", *([] if is_brief else ["--keep-logs"])]
-    offset, work = time.time() - time.monotonic(), Path(tempfile.mkdtemp())
+    offset, work = time.time() - time.monotonic(), Path(tempfile.mkdtemp(dir="/dev/shm"))
     record = f"perf record -q -a -k monotonic -e block:block_bio_queue,block:block_rq_issue,block:block_rq_complete -o {work}/trace"
     perf = subprocess.Popen(record.split()) if is_traced else None
     bench = subprocess.Popen(command, stdout=(work / "out").open("w"), stderr=(work / "err").open("w"))
@@ -185,15 +198,16 @@ def main() -> None:
         for name in after:
             ticks[name][first] += share * (after[name] - before[name])
             ticks[name][last] += (1 - share) * (after[name] - before[name])
-    summary(report)
     if len(looks := [it for it in looks if int((it[0] - origin) * 10) in span]) > 1:
         waits(looks)
     if perf:
         disk(f"{work}/trace", origin, span, ticks)
     slow_ticks([it["p99_ms"] for it in report["ticks"]], span, ticks)
     for folder in re.findall(r"logs are in (\S+)", errors):
-        logs(folder, started, span)
+        logs(folder, started, span, ticks)
         shutil.rmtree(folder)
+    spans(step["windows"], span.start, ticks)
+    summary(report)
     shutil.rmtree(work)
 
 
