@@ -112,6 +112,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [edge-speed](decisions/edge-speed.md), [fast-import](decisions/fast-import.md) | The other interfaces. |
 | [peers](runs/peers.md) | Raft, etcd and PostgreSQL on the same job. |
 | [core-thread](decisions/core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
+| [lending-again](decisions/lending-again.md) | Why does a ledger that is behind stand idle? |
 | [kernel-time](decisions/kernel-time.md) | Why a gateway's message costs the kernel twice what a probe's does, and what could be saved. |
 | [quick-crew](decisions/quick-crew.md) | Should the crew of I/O threads grow slowly? |
 | [datagram-budget](decisions/datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
@@ -207,6 +208,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [where-a-fault-costs-time](runs/where-a-fault-costs-time.md) | Where does the death of a replica or a router cost its time? |
 | [questions-by-datagram](decisions/questions-by-datagram.md) | How should a gateway ask a silent router whether it is alive? |
 | [rejoin-and-overload-traced](runs/rejoin-and-overload-traced.md) | Why is a large rejoin slow, and what follows an overload? |
+| [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | Where does the time go at full size, on one machine? |
 | [where-the-time-goes](runs/where-the-time-goes.md) | Where does the time go at full size, on separate machines? |
 | [billion-accounts-again](runs/billion-accounts-again.md) | Does a billion-account cluster now get through an upgrade, a doubling and the loss of a site? |
 | [ranking-paths](decisions/ranking-paths.md) | How should a node choose a witness or a source when some paths are bad? |

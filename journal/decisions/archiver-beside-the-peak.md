@@ -46,4 +46,20 @@ Decoding took 12% of the archiver's samples, and copying 10%. It now fetches 1,0
 The archiver then took 4.0 to 4.4 cores in five runs of six, and 5.2 in one from which 2.9 s were stolen, against 5.4 to 5.6 before. Those runs were of ca4d44b8, with the archive in memory and [the faster path](../runs/peak-with-the-faster-path.md).
 Payments had a p50 of 6.5 to 9.0 ms and a p99 of 25 to 39, against 5.4 and 10 without an archiver. So its effect on p99 has hardly shrunk.
 
-As a longer slice changed nothing, waiting for a core is probably not the cause. We now suspect that the bursts slow the ledger's threads through the cores and caches that they share, but have not looked at the stages during such a run. That, and fewer encoders, are next.
+As a longer slice changed nothing, waiting for a core is probably not the cause. We now suspect that the bursts slow the ledger's threads through the cores and caches that they share, but have not looked at the stages during such a run.
+
+## Fewer encoders and huge pages
+
+[A trace](../runs/where-the-time-goes-on-one-machine.md) with the archiver showed 5,000 page faults in a calm tick of 100 ms and 22,000 in a slow one, against a few hundred at most without it. Stolen time rose with them.
+These ran once each, for 10 s with the seed 11 and [trials.patch](../data/one-machine/trials.patch). The archive was in memory, and glibc's allocator was set by `GLIBC_TUNABLES`. The host grew calmer meanwhile, and the feed's scrub had lost its readahead.
+
+| Archiver | p50 and p99, ms | Its cores | Most behind, s | Stolen, s |
+| --- | --- | --- | --- | --- |
+| As it is, with eight encoders | 10.2, 49 | 5.3 | 2.4 | 3.7 |
+| It keeps freed memory, as a node does | 7.5, 36 | 4.1 | 1.4 | 2.3 |
+| Three encoders | 7.2, 21 | 4.3 | 1.8 | 0.3 |
+| Both | 6.9, 23 | 3.9 | 1.5 | 0.3 |
+| Both, and huge pages (`glibc.malloc.hugetlb=1`) | 6.6, **16.5** | 3.3 | 1.5 | 0.5 |
+
+**None of this is in the product yet.** Three encoders would slow an archiver that must catch up, so [few-encoders.patch](../data/one-machine/few-encoders.patch) uses eight for changes that are over 2 s old.
+It gave 7.9 and 40 ms with 1.9 s stolen, and refused 3.8 million requests with 56 s stolen, so its gain is not shown. Huge pages look best, and are next. Debian 12's glibc takes that setting only as a process starts.

@@ -79,4 +79,4 @@ The ledger was lent for 60 KiB of commands, and now is for 16. In trials on 0.4 
 - **No quiet machine has measured this yet,** and nothing has at the peak or with 80 million accounts. So the aim of 130 ns in a cluster is not shown, and `bench` keeps its two shards.
   `journal/data/runs-of-authorizations/measure speed profile "--shards 1" "--shards 2"` is meant to settle that. If one shard wins, change `Layout::shards_for`. `init` sizes by packets and memory, and needs no change.
 - A tenth of reads, retries and reversals still costs 60% more, as each ends a run, and a reversal goes the general way.
-- A snapshot's steps still run on the core thread, and the ledger stands idle between two loans. Neither was changed or timed apart.
+- A snapshot's steps still run on the core thread, and the ledger stands idle between two loans. Neither was changed or timed apart. [The idle time was cut later.](lending-again.md)

@@ -7,4 +7,5 @@ watch="python3 $(dirname "$0")/watch.py" bench="target/release/clockwork bench -
 export B="$watch --brief $bench"
 export W="$watch $bench" T="$watch --trace $bench" F="target/release/floor --rate 3000000 --seconds 8 --threads 3"
 commands=("$@")
+sync
 bash -c "${commands[turn % $#]}" 2>&1
