@@ -1,7 +1,7 @@
 # Where does the time go on one machine, at full size?
 
 **Answer.** Of a typical request's 5.3 ms, 2.5 are the send window and the slot, and no other stage takes over 0.6. The slowest 1% are not made by the ledger or the packets, but by three things around the disk: the host's spells in the first minute,
-two gusts of the kernel's writeback, and checkpoints. **The target is not met.** In ten minutes, 46 of 60 spans of 10 s were under 10 ms, p99 was 17.0 ms, and the servers took 9.8 cores. Measured on 2027-01-10.
+two stalls that are most likely the kernel's writeback, and checkpoints. **The target is not met.** In ten minutes, 46 of 60 spans of 10 s were under 10 ms, p99 was 17.0 ms, and the servers took 9.8 cores. Measured on 2027-01-10.
 
 [The same on separate machines](where-the-time-goes.md) has its own entry. Here every run had a virtual AMD EPYC with 32 cores and one virtio disk to itself, on a shared host.
 [watch.py](../data/one-machine/watch.py) runs the benchmark, samples the kernel's counters, traces every request to the disk, and lines both up with the latency of each *tick* of 100 ms.
@@ -70,7 +70,7 @@ These are the p99 of each 10 s. An `s` marks 0.5 s of stolen time, a `d` writes 
     8.5 9.1 8.8 8.6 8.5 10.0c 10.3c 8.5s 8.6 8.2 8.2 8.1 8.9c 9.4c 9.1c 9.5 8.1 8.2 8.3 11.7c
     9.2c 9.8c 8.0 8.1 8.1 44.8 7.9 8.9c 8.9c 8.0 7.9 8.2 8.1 8.3 8.7c 9.4c 8.2c 8.2 8.1 7.9
 
-**The first minute is the host's disk.** The worst ticks there had writes that took 22 to 57 ms between the kernel's handing them to the device and their end, with hardly any stolen time. In the first trace every kind of request had a p99 of about 4 ms,
+**The first minute is the host's disk.** The worst ticks there had writes that took 22 to 57 ms between the kernel's handing them to the device and their end, with hardly any stolen time. In the first trace every kind of write had a p99 of about 4 ms,
 even one of 4 KiB, and the slow ticks wrote little more than the others. We take it for [the host's writeback](../decisions/disk-tails.md#the-tail-needs-half-a-minute-to-show) after 80 million openings, but cannot see the host.
 A spell came at about 45 to 60 s in all three long runs with the usual checkpoints, around the end of the first one. The seven later checkpoints brought none.
 With checkpoints held to 16 MiB/s those spans had 12 and 14 ms, in one run of 70 s from which 17 s were stolen. No checkpoint ended in it, so that may only put the spell off.
