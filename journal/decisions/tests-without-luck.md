@@ -15,6 +15,7 @@
 | `split_loses_a_replica_of_each_half` | It failed once, and that output is lost. It kills the parent's `r0s0` and the child's `spare1`. But a child's replica still stands by for its parent, so a false eviction of `r1s0` can make `spare1` the parent's witness. The scenario then kills both of the parent's members. We forced that eviction: `spare1` stood in once in four runs, and the shard then rightly waited until the scenario gave up. | It looks at the members after the kill. If both are dead, it brings them back and kills them again. It passed the forced case, and 24 ordinary runs of 24. |
 | `test_what_may_have_landed_is_unknown…` | It has not failed. It sent a payment straight after SIGSTOP, which reaches a process's threads only once one of them has run. | It waits until all threads have stopped. |
 | The two scripts of `_pledged.py` | Each needs an answer whose record is not yet committed, and had eight tries for that. A trace of the disk's calls showed that over half of the tries miss, as the answer waits for a second batch. That is so even on a quiet machine with slots of 50 ms, and why is not known. It may cost some real answers a second sync. | They have 60 tries for that state, which come before the fault and the verdict. |
+| The tests of `migrate` | The product was wrong. If another local cluster held one of the old ports, a new voter could get a node's port, and the command refused its own file: 5 times in 1,505 runs. | The cluster's own ports are left out of the draw. |
 
 ## Killing a replica whose peer has just been evicted
 

@@ -57,14 +57,17 @@ impl Ports {
 
     /// Locks the blocks that `cluster` had before, unless another cluster has taken one since.
     pub(crate) fn reclaim(cluster: &Cluster) -> Option<Self> {
+        Self::first_ports_of(cluster).into_iter().map(Block::lock).collect::<Option<_>>().map(Self)
+    }
+
+    fn first_ports_of(cluster: &Cluster) -> BTreeSet<u16> {
         let addresses = cluster.processes().map(|node| &node.frames);
         let addresses = addresses.chain(cluster.voters.iter().map(|voter| &voter.address));
         let above_lowest = addresses.filter_map(|address| address.port().checked_sub(LOWEST));
-        let firsts: BTreeSet<_> = above_lowest
+        above_lowest
             .filter(|offset| offset % BLOCK == 1) // Any other port was chosen by a person, and is left to them.
             .map(|offset| LOWEST + offset - 1)
-            .collect();
-        firsts.into_iter().map(Block::lock).collect::<Option<_>>().map(Self)
+            .collect()
     }
 
     /// A new cluster file with the reserved ports.
@@ -112,9 +115,10 @@ pub fn free_voter_addresses(
     cluster: &Cluster,
     count: usize,
 ) -> Result<Vec<[Address; VoterConfig::PORTS]>, LocalError> {
-    let _its_own = Ports::reclaim(cluster);
-    let Ports(blocks) = Ports::reserve_blocks(count)?;
-    Ok(blocks.iter().map(|block| std::array::from_fn(|index| block.address(index))).collect())
+    let its_own = Ports::first_ports_of(cluster);
+    let Ports(blocks) = Ports::reserve_blocks(count + its_own.len())?;
+    let others = blocks.iter().filter(|block| !its_own.contains(&block.first)).take(count);
+    Ok(others.map(|block| std::array::from_fn(|index| block.address(index))).collect())
 }
 
 impl Block {

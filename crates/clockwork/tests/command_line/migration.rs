@@ -1,11 +1,11 @@
 //! `clockwork migrate` on clusters that the old program wrote, and what they answer afterwards.
 
 use std::fs;
-use std::net::{TcpListener, UdpSocket};
+use std::net::TcpListener;
 use std::path::Path;
 use std::process::Command;
 
-use config::{Address, Draft, Override};
+use config::{Draft, Override};
 use harness::rig::Harness;
 use serde_json::Value;
 use tempfile::TempDir;
@@ -13,7 +13,7 @@ use tls::{Authority, Folder};
 use types::{ClusterId, Grid};
 
 use crate::feed::with_bare_numbers;
-use crate::support::{Background, CommandLine, Ran, clockwork, eventually};
+use crate::support::{Background, CommandLine, clockwork, eventually};
 
 fn sample(name: &str) -> (TempDir, Value) {
     unpack(format!("{}/../admin/samples/folders/{name}.tar.xz", env!("CARGO_MANIFEST_DIR")).as_ref())
@@ -32,19 +32,6 @@ pub fn unpack(archive: &Path) -> (TempDir, Value) {
     Authority::create(&Folder(folder.path().join("certificates")), id, grid).unwrap();
     let expected = serde_json::from_str(&read("expected.json")).unwrap();
     (folder, expected)
-}
-
-/// Runs a `migrate` that draws ports for the voters. If another test has one of the sample's blocks of ports, the command takes the rest
-/// for free. So those are locked meanwhile, as a local cluster would lock them.
-fn draw_voters(folder: &Path, migrate: &str) -> Ran {
-    let file: toml::Table = fs::read_to_string(folder.join("cluster.toml")).unwrap().parse().unwrap();
-    let lock = |process: &toml::Value| {
-        let frames: Address = process["frames"].as_str().unwrap().parse().unwrap();
-        UdpSocket::bind((frames.host(), frames.port() - 1))
-    };
-    let tables = ["nodes", "spares"].map(|key| file[key].as_table().unwrap());
-    let _locks = Vec::from_iter(tables.iter().flat_map(|it| it.values()).map(lock));
-    clockwork(folder, migrate)
 }
 
 /// Whether `found` has all the fields of `expected` but those that are `passed_over`.
@@ -99,7 +86,7 @@ fn goes_on_as_the_old_program_would(folder: &Path, expected: &Value) {
 
 fn migrates(name: &str) {
     let (folder, expected) = sample(name);
-    draw_voters(folder.path(), "migrate").exits(0).says("Migrated cluster");
+    clockwork(folder.path(), "migrate").exits(0).says("Migrated cluster");
     clockwork(folder.path(), "migrate").exits(0).says("migrated already");
     goes_on_as_the_old_program_would(folder.path(), &expected);
 }
@@ -131,7 +118,7 @@ fn the_new_program_names_migrate_for_an_old_file_or_folder_and_dev_resumes_after
     clockwork(path, "dev --dir .").fails_with("clockwork migrate");
     let old = ["r1s0/identity", "r1s0/manifest", "r1s0/log"].map(|name| (name, read(name)));
     clockwork(path, "inspect r1s0").fails_with("clockwork migrate");
-    draw_voters(path, "migrate").exits(0);
+    clockwork(path, "migrate").exits(0);
     let mut dev = Background::start(path, "dev --dir .");
     dev.wait_for("Every node is serving");
     clockwork(path, "migrate").fails_with("the cluster is running");
@@ -170,11 +157,11 @@ fn folders_that_are_gathered_from_several_machines_are_migrated_once_no_process_
     }
     fs::write(&file, &text).unwrap();
 
-    draw_voters(path, "migrate --gathered gathered").fails_with("the cluster is running");
+    clockwork(path, "migrate --gathered gathered").fails_with("the cluster is running");
     drop(listeners);
-    draw_voters(path, "migrate").fails_with("no folder has anything of shard 0");
+    clockwork(path, "migrate").fails_with("no folder has anything of shard 0");
     assert_eq!(fs::read_to_string(&file).unwrap(), text);
-    draw_voters(path, "migrate --gathered gathered").exits(0).says("gathered/arbiter2");
+    clockwork(path, "migrate --gathered gathered").exits(0).says("gathered/arbiter2");
     for moved in fs::read_dir(&gathered).unwrap().map(Result::unwrap) {
         fs::rename(moved.path(), path.join(moved.file_name())).unwrap();
     }
@@ -188,7 +175,7 @@ fn a_migration_or_a_restore_gives_a_currency_only_to_the_accounts_that_have_none
         harness.decide(&format!("statement --account {account}")).json()["statement"]["currency"].clone()
     };
     let (folder, _) = sample("etcd");
-    draw_voters(folder.path(), "migrate --currency 392").exits(0);
+    clockwork(folder.path(), "migrate --currency 392").exits(0);
     clockwork(folder.path(), "migrate --currency 840").fails_with("without that --currency");
     let migrated = Harness::restored(folder.path());
     assert_eq!([101, 102].map(|account| currency_in(&migrated, account)), [978, 392]);
