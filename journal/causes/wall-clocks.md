@@ -19,6 +19,7 @@
 - [A suspended standby denied a true outage](../bugs/suspended-standby-denies-a-true-outage.md)
 - [A witness never asked the arbiter for the time](../bugs/witness-never-asks-for-the-time.md)
 - [After a cold start, a shard could answer in slots that another had passed](../bugs/cold-start-without-a-guess.md)
+- [A shard that was down during another's cold starts can answer in slots that the other has passed](../bugs/shard-that-was-down-reuses-slots.md)
 - [An outage that ends a false leap moves the leap's payments to a later day](../bugs/outage-in-a-false-leap-misdates-payments.md)
 - [Holds expire early for a long time after a step back of the clocks](../bugs/holds-expire-early-after-a-step-back.md)
 - [Ledger time leapt before the one right clock had been heard](../bugs/cold-start-leaps-before-etcd-is-heard.md)
