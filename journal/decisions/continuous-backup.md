@@ -97,7 +97,7 @@ Ten minutes of load were not run. The replay took 5 s for each GiB of a shard's 
 
 ### Does the follower's memory grow?
 
-It did, slowly, and nothing had leaked. Each segment is written by a new thread, glibc gives threads up to eight heaps for each core, and each heap stays as large as it has ever been.
+It crept up, and most of that was the allocator's. Each segment is written by a new thread, glibc gives threads up to eight heaps for each core, and each heap stays as large as it has ever been.
 So every burst raised some heap for good. The follower now asks for one heap.
 
 Three followers with `--keep 30s` followed one `dev` cluster of two shards for 15 minutes, under `load --accounts 1000000 --gateways 4 --rate 100000`. They were the test build of e5a609ba, on 32 cores with a load of 140 to 480,
@@ -111,6 +111,36 @@ and differed only in their environment. The figures are `RssAnon` in MiB, from [
 
 The first never fell, and the other two went up and down. We had suspected the catalog, but it forgets a volume's segments when that is closed. It does keep each kept volume's name and summary, in up to three copies and their surveys.
 By arithmetic that is about 1 KB for each volume, or some 20 MB for a week at the peak. So it grows until the backup is as old as `--keep`, and no further. No run was long enough to show that part.
+
+### Ten minutes at the peak
+
+These ran once at 2f7d9158, in a release build on one virtual machine of 32 cores and 128 GiB, with the follower on it and its place in memory. The commands are those of [the first runs](#at-the-peak).
+
+| In this order | Servers' cores | p50 and p99 in ms | Refused | Stolen seconds |
+| --- | --- | --- | --- | --- |
+| No follower | 10.11 | 15, 45 | 0 | 72 |
+| Follower | 10.76 | 6.3, 21 | 0 | 3 |
+| Follower | 10.48 | 6.0, 61 | 0 | 7 |
+| No follower | 10.26 | 6.3, 121 | 0 | 23 |
+| Follower | 10.57 | 8.5, missed | 2.6 million | 37 |
+| No follower | 9.48 | 41, missed | 1.8 million | 132 |
+| No follower | 9.37 | 51, missed | 3.8 million | 129 |
+| Follower | 10.30 | 6.3, missed | 0.8 million | 21 |
+
+**Whether the follower moves p99 is still not shown.** This time the runs without it were the worse ones, and again those were the ones from which the host took more. So the earlier difference is no evidence against the follower either.
+In the two pairs that refused nothing, the servers took 6% and 2% more CPU with it, against a limit of 5%. Stolen time lowers that figure, so the pairs do not settle this.
+
+The long run had `--seconds 600 --accounts 80M --history-share 0.002` and `--follow='--keep 30s'`. The host took 1,345 s, there were four evictions, and 24 million of 1.8 billion requests were refused. Its check was clean.
+
+| | |
+| --- | --- |
+| Bases | 16, of 6 GiB at the end. No copy was overtaken, and there was no gap. |
+| The greatest age of the latest moment in each 15 s | Over 1 s in 6 of 44, and 2.6 s at most. **That misses the promise of 1 s.** We did not match those to the evictions. |
+| The follower's resident memory, with one heap | 47 to 63 MB in the first three minutes, and 64 to 80 MB in the last three, ending at 66. It now falls as well as rises, but it still drifted up. |
+| `restore --dir` of the latest moment, with 579 million remembered requests and no archive | **257 s**, and 353 s of CPU. The target is 300 s. |
+
+The CPU time was that of the earlier restore, which took 146 s. But this one rebuilt its two shards in turn. Probably it judged the memory too small for both, as the place took 29 GiB of that.
+It began from bases of under a minute before the end, as a restore of the latest moment does, and so did not replay all ten minutes.
 
 ### A restore on several cores
 

@@ -44,6 +44,17 @@ An authorization now gives `Client::submit` a callback, which is one. These runs
 
 The commit "Send an authorization from Java without a task" has the change.
 
+The release build of 2f7d9158 then ran on an otherwise idle virtual machine of 32 cores, beside `dev --shards 4 --no-archive --set feed_bytes=0`. Each run counted 4 s, and the three rows alternated.
+
+| Clients in the one process, and calls in flight | Authorizations a second | CPU for each, µs |
+| --- | --- | --- |
+| 1 × 8,000 | 821,000, 950,000, 931,000 | 2.3, 2.0, 2.0 |
+| 2 × 8,000 | 1,665,000, 1,489,000, 1,747,000 | 2.2, 2.2, 2.0 |
+| 4 × 4,000 | 2,594,000, 2,093,000, 1,141,000 | 2.2, 2.3, 2.8 |
+
+**One process passes a million a second with two clients, and one client falls just short.** Each client here has one calling thread, which was the busiest in the first profile. We did not try several callers on one client.
+These are closed loops, and say nothing of latency.
+
 ## Tests
 
 `testing/end_to_end/test_clients.py` runs once for each language. For Java, a small program calls the public methods by reflection, and Python turns its results into the package's own types. So both clients must give equal decisions,
