@@ -221,6 +221,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [check-of-pledges](runs/check-of-pledges.md) | An independent test of pledges, and of the fault tests that changed beside them |
 | [check-after-the-last-fixes](runs/check-after-the-last-fixes.md) | The check after the last fixes |
 | [check-of-the-faster-path](runs/check-of-the-faster-path.md) | An independent audit of shared processes, runs and pledges under faults |
+| [check-of-cold-starts-routers-and-java](runs/check-of-cold-starts-routers-and-java.md) | An independent test of cold starts, routers, failing feeds, transfers and the Java client |
 
 ## Old words and paths
 
