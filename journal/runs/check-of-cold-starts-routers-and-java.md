@@ -91,7 +91,7 @@ Each time it exited with 1, and its last line named the file and the cause. None
 | 5 | An upgrade from 0.4, with routers | 19,864 | 14 | 10 | No restore |
 | 6 | 2x2 | 12,877 | 14 | 7 | No restore |
 
-Seeds 5 and 6 ran on a build from two minutes before eaf95700 landed, and with its stricter checker. Nothing else was repeated after the last fixes.
+Seeds 5 and 6 ran on a build from two minutes before eaf95700 landed, and with its stricter checker.
 
 ## Java
 
@@ -100,6 +100,13 @@ Three runs had 60 kills and pauses, of one process, a whole shard or everything,
 - Four threads shared a client, with timeouts from 1 ms to 2 s, and it was closed during some outages. Its 212,510 calls went into the audit's record. All ended, the latest 357 ms after its timeout.
 - Another 801 clients were closed under four senders, who also cancelled futures. Of their payments 81,856 were approved, 50,641 were in doubt and then retried, and 78,906 were refused and never retried. The debits were exactly the first two, 132,497.
 - 31 wrong arguments were each thrown at once, 42 times. Missing files, a bad address, a forbidden call and a wait in a callback each gave an error that says what to do.
+
+## After the last fixes
+
+A second independent tester made nine runs on 92649dac, each once, and all held. Five were of `testing/audit/transfers.py`, with seeds 1 to 5: 441,274 attempts, 51,385 debits, 27 kills, 29 pauses, five splits, three upgrades from 0.4, and a restore with 17 transfers in transit.
+Two of the upgrades had extra transfers, sent once the new program ran everywhere. All 2,789 that were answered before `upgrade --finalize` began were `unavailable`. Of the 7,503 that overlapped it, 4,873 were `unavailable` and none was `invalid`, and five kinds of unsound transfer were still `invalid` afterwards. No run on a program without the fix shows that this traffic meets the race.
+The other four were `routers_random_faults_2x2`, `shared_random_faults_2x3`, `spares_random_faults_2x2` and `voters_random_faults_3x1`, with seed 1 at 5,000 requests a second. They had 510,604 decided attempts, 26,201 refused ones and 7,518 unknown ones.
+While some process still runs 0.4, the audit of transfers excuses any refusal of its few probes, from any process. The manual allows only `invalid` and `forbidden`, from the old one. These runs had 69 `invalid` there, and no other that needed the excuse.
 
 ## Mistakes of the check
 
