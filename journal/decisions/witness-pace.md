@@ -2,6 +2,7 @@
 
 **Answer.** The spare sets a pace. With more than 2, 4 or 8 witnesses awake, their heartbeats and their shards' entries go in every second, fourth or eighth slot.
 Decided on 2027-01-10. It stands from version 17 on, and replaces the [relief for silent witnesses](../bugs/witnesses-churn-after-a-zone-is-lost.md).
+[Separate machines](../runs/billion-accounts-again.md#was-it-the-witnesses-load) later confirmed that it cuts a witness's datagrams to a third, but not that their load caused the refusals below.
 
 ## The problem, and how we knew
 

@@ -1,7 +1,7 @@
 # Can three sites carry a billion accounts through an upgrade, a doubling and the loss of a site?
 
 **They carried 3 million requests a second for 30 minutes with no wrong answer, but the targets were missed.** 229 requests in a million were refused or unknown, and about 870 were later than 1 s or unanswered, where one was allowed.
-Seven of eight shards were split. By a mistake of ours no process ran release 0.2, so the upgrade was only a restart and a finalizing. The hosts were so busy that the floor's p99 was 83 to 190 ms. 2027-01-08; to be repeated.
+Seven of eight shards were split. By a mistake of ours no process ran release 0.2, so the upgrade was only a restart and a finalizing. The hosts were so busy that the floor's p99 was 83 to 190 ms. 2027-01-08; [repeated](billion-accounts-again.md) on 2027-01-10.
 
 ## The questions, written before the machines were taken
 
