@@ -27,6 +27,11 @@ An earlier backup as `--opening` gives the first balances, and also its debts. W
 
 A unit test gives twelve sets of steps to the pairing, in several orders. A test on real processes has an accepted loss take one debit and one credit. It expects both in the list, the trial balance with and without an opening, and the one account in which a backup of the lost history differs.
 
+## Speed
+
+One run compared 10 million accounts on two shards with 14.6 million changes in 6.6 s, with 27 s of CPU, and found no difference. That was a release build of eaf95700 on 32 cores, with a backup of 661 MiB in a local folder.
+The cluster was `clockwork dev --shards 2`, after `clockwork load --accounts 10000000 --rate 500000 --seconds 10`. 80 million accounts were not tried.
+
 ## What is not done
 
 - Nothing records that a person has corrected a transfer. It stays in the list until `--from` or `--opening` leaves it out.

@@ -68,7 +68,20 @@ An outside check, by somebody who had not written them, ran about 40,000 transfe
 
 ## Speed
 
-**The rate and the p99 are not measured.** The target is 100,000 a second at a p99 of 40 ms. On an overloaded machine a debug build carried about 70,000 of 100,000, with a p99 of a second, which says only that the tool works.
+**The target of 100,000 a second at a p99 of 40 ms is missed, and 500,000 is far off.** These are release builds of eaf95700 on a virtual machine with 32 cores of an AMD EPYC, with `clockwork bench-transfers --rate RATE --seconds 8`.
+The host was busy: its cores kept the machine's waiting for 103, 92 and 164 s in the three rounds, against 283, 282 and 545 s of CPU. The last round also timed [`reconcile`](reconcile.md).
+
+| Offered a second | Round | `ok` a second | Refused | p50 | p99 |
+| --- | --- | --- | --- | --- | --- |
+| 100,000 | 1 | 97,095 | 0 | 13.7 ms | 334 ms |
+| 100,000 | 2 | 74,247 | 20% | 543 ms | 1,156 ms |
+| 100,000 | 3 | 99,562 | 0 | 34.8 ms | 73 ms |
+| 500,000 | 1 | 66,121 | 85% | 1,201 ms | 2,750 ms |
+| 500,000 | 2 | 80,200 | 83% | 1,012 ms | 2,079 ms |
+| 500,000 | 3 | 97,674 | 79% | 859 ms | 1,720 ms |
+
+Every run kept every promise. Two shards thus end about 100,000 a second at best, and nothing was profiled, so the reason is unknown. Measure these first: the client's repeats while a transfer is `in_transit`, each of which is a logged command
+that costs eight payments' share of a frame; the courier's window; and the trees of debts and receipts. Shorter rests for the client were not tried.
 
 Cachegrind counted `ledger_speed --millions 1 --warmers 0 --id-gib 1 --only zipf --seed 1`, with 300 slots less 100, in release builds. Both copies needed 1 GiB of `account_memory` and a counter for a clock. The counts include making the requests.
 
@@ -89,7 +102,7 @@ With a pair for each 2 KiB of `account_memory`, a small cluster that `init` had 
 ## Wrong guesses, and traps
 
 - We had the simulator count `invalid` as `unavailable` during an upgrade, and then wrote that into the manual, when an outside check got it from the new program. Both hid a fault. A router may hear of finalizing before the payer's shard has changed its rules, and that ledger must answer as 0.4 would.
-  The router now turns its `invalid` into `unavailable`, unless the ID is too far ahead, and the checks are strict again.
+  The router now turns its `invalid` into `unavailable`, unless the ID is too far ahead, and the checks are strict again. The audit's seed 12, which had shown the fault, passed once with that.
 - A courier can read the ledger only while that is not lent. Lending it again at once could have kept it away for a whole burst, so a ledger with debts or receipts waits for the next advance. That was found by reading, and no test shows it.
 - We took it that nothing else would read the new records. The settlement query would have counted transfers as takings, a lookup would have shown `ok` for a returned one, and the status page would have counted each `in_transit` as a failure.
 - A transfer's ID is its payer's, and the payee may use the same for a payment. The archive's lookups by ID therefore leave `transfer_in` out.
@@ -97,6 +110,8 @@ With a pair for each 2 KiB of `account_memory`, a small cluster that `init` had 
 
 ## What is not done
 
+- Only the simulator's seeds 0 to 149 have run with transfers on the final code. Run some thousands of fresh ones.
+- The simulator's nonsense request has kind 99, which is now an errand's. It should have an unknown kind again, such as 125.
 - An accepted loss can take a debit or a credit whose other side stands. [`reconcile`](reconcile.md) lists those. If it takes the debit, a retry pays the payee again.
 - If an accepted loss also sets a shard's slots back, a new transfer can end as `verdict_lost` without having been delivered. `reconcile` lists that too.
 - A full table of receipts still takes older debts, so with many payers' shards it can pass what `most_bytes` counts.
