@@ -47,6 +47,18 @@ A new cluster draws a secret key, which places the accounts. So every test with 
 
 Only a build with the test rigs reads the variable. Clusters that release 0.4 makes, and the few scripts that run `init` without the launcher, still draw their key.
 
+## What reading found
+
+Repetition cannot find a test that fails once in 200 runs, when a full run takes half an hour. Reading for draws, ports and first counts did. These chances are estimates, and none was reproduced.
+
+| Test | Cause | Chance |
+| --- | --- | --- |
+| A transfer from Python | It added 10^17 to 64 random bits. | 1 in 184 |
+| The guide to a card programme | Another cluster could take the old one's ports before `restore` probed them. | 1 in 200 |
+| The archive has the whole feed | The shards' files could end at different expiries. | 1 in 300 |
+| The alerts, and an older list of revocations | A scrape could precede the archiver's first count, and killing `dev` unlocked ports that were still needed. | 1 in 500 each |
+| A backup through a kill | It assumed which replica the backup copies from. | 1 in 100 |
+
 ## What was not done
 
 Running a script again when it could not set its stage would have passed CI at once. It would also have hidden the panic above, which showed only as a lost stage.

@@ -119,6 +119,14 @@ Each cell has p50 and p99 in ms, the servers' cores, and the seconds stolen. Eve
 | Two shards | 8.4, 16.7; 11.0; 19 | 46, with 2.1 million refused; 9.2; 94 | 5.7, 19.1; 10.1; 3.5 |
 | One shard | 5.8, 12.3; 8.2; 2.5 | 11.6, with 0.9 million refused; 8.9; 33 | 6.3, 29.9; 8.1; 11 |
 
+The same comparison was repeated with 92649dac, which also has transfers, and with `--history-share 0.03`. That host was noisy too, and only the floor had a quiet round. This release had the lower p50 and p99 in each round, at unequal stolen time.
+
+| | Round 1 | Round 2 | Round 3 |
+| --- | --- | --- | --- |
+| The floor | 4.1, 6.8; 5.2; 0.2 | 4.4, 7.0; 5.4; 1.3 | 7.8, 16.1; 5.3; 28 |
+| 0.4 | 24.4, 86.5; 10.3; 60 | 13.6, 28.6; 11.2; 24 | 9.8, 144, with 59,110 refused; 10.7; 16 |
+| Two shards | 11.2, 36.2; 10.4; 37 | 6.9, 14.6; 10.5; 8.9 | 7.0, 61.3; 9.8; 32 |
+
 ## Hard traffic
 
 These are of 16945ee0, before the changes, with 20 million accounts for 10 s. [The raw results](../data/one-machine/hard-traffic.md) have the stolen time, which was high in some of the first round, and 0.4 beside it with 80 million accounts.
