@@ -201,6 +201,8 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |
 | [load-while-copying](decisions/load-while-copying.md) | How can a blank replica come back sooner? |
 | [where-a-fault-costs-time](runs/where-a-fault-costs-time.md) | Where does the death of a replica or a router cost its time? |
+| [where-the-time-goes](runs/where-the-time-goes.md) | Where does the time go at full size, on separate machines? |
+| [billion-accounts-again](runs/billion-accounts-again.md) | Does a billion-account cluster now get through an upgrade, a doubling and the loss of a site? |
 | [ranking-paths](decisions/ranking-paths.md) | How should a node choose a witness or a source when some paths are bad? |
 | [check-of-time](runs/check-of-time.md) | An independent test of slots and the calendar |
 | [peak-after-the-rules-of-0.5](runs/peak-after-the-rules-of-0.5.md) | What did the new rules of time and money cost at the peak? |
