@@ -3,6 +3,9 @@
 //! A standby that answers a call follows the shard's log, and exchanges frames with every other that does. In a small cluster all
 //! answer at once, and the quickest is named. But if a zone of a large one is lost, every spare is called by all its shards together,
 //! and would be too busy to help any. So there the standbys answer in turn, and a spare answers only a few calls at a time.
+//!
+//! Each standby that answers also costs the caller a copy of its log. A *crowd* of them would fill the caller's link, so that it seemed
+//! slow and the call never ended. So a crowd answers in turn too, and each answer doubles the wait of the rest.
 
 use types::planted::Bug;
 use types::{Configuration, Moment, ReplicaSet, Version};
@@ -15,6 +18,10 @@ use crate::witness_pace::pace_for;
 const MOST_CALLS_IN_TURN: usize = 8;
 /// It answers one that another should have answered only while it has fewer than this.
 const MOST_CALLS_OUT_OF_TURN: usize = 3;
+/// A shard with more spares than this has a crowd of standbys.
+const MOST_STANDBYS_AT_ONCE: usize = 8;
+/// Those that have answered may all be unfit, so the others' wait stops growing.
+const MOST_DOUBLINGS: usize = 6;
 
 fn most_calls(turn: u32) -> usize {
     if turn == 0 { MOST_CALLS_IN_TURN } else { MOST_CALLS_OUT_OF_TURN }
@@ -115,7 +122,11 @@ impl Node {
     }
 
     fn has_turn(&self, call: &Report, called_at: Moment) -> bool {
-        let Some(others) = self.calls.others else { return true };
+        let spares = self.cx.grid().spares_of(self.shard()).len();
+        let is_crowd = spares > MOST_STANDBYS_AT_ONCE;
+        if self.calls.others.is_none() && !is_crowd {
+            return true;
+        }
         let turn = self.turn(call);
         // A plan prefers a witness in another zone, so such a one gets its chance.
         let zone = self.cx.config.place.zone;
@@ -124,9 +135,15 @@ impl Node {
         // Nobody tells a resting standby that a call is over.
         let is_repeated =
             !(self.callers() & self.peers.heard_within(&self.cx, self.cx.timing.slot)).is_empty();
+        let turns = if is_crowd {
+            let answered = (call.hears.witnesses() - self.member_set()).len().min(MOST_DOUBLINGS);
+            (turn + u32::from(shares_zone) * spares as u32) << answered
+        } else {
+            turn + u32::from(shares_zone)
+        };
         is_repeated
-            && others.answering < most_calls(turn)
-            && self.cx.since(called_at) >= self.cx.timing.suspect * (turn + u32::from(shares_zone))
+            && self.calls.others.is_none_or(|it| it.answering < most_calls(turn))
+            && self.cx.since(called_at) >= self.cx.timing.suspect * turns
     }
 
     /// Once a slot: those of its contacts that get a frame. A standby that has yet to answer is called once in a round.
