@@ -269,7 +269,7 @@ fn tuning(file: &File) -> Result<Tuning, Mistake> {
             file.copy_bytes_per_s.unwrap_or(Size(Tuning::default().copy_bytes_per_s)),
         )?,
         is_copy_rate_fixed: file.copy_bytes_per_s.is_some(),
-        copy_streams: Tuning::default().copy_streams,
+        copy_streams: std::env::var("X_STREAMS").map_or(Tuning::default().copy_streams, |it| it.parse().unwrap()),
         scrub_bytes_per_s: rate("scrub_bytes_per_s", file.testing.scrub_bytes_per_s)?,
         feed_bytes: match file.feed_bytes {
             Size(0) => {

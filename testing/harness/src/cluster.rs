@@ -289,7 +289,8 @@ impl LocalCluster {
     pub fn wipe(&mut self, process: impl Into<Process>) -> Result<(), LocalError> {
         let process = process.into();
         self.kill(process);
-        match fs::remove_dir_all(self.data_dir(process)) {
+        let it = self.data_dir(process);
+        match if std::env::var("X_ASIDE").is_ok() { fs::rename(&it, it.with_extension("aside")) } else { fs::remove_dir_all(&it) } {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome.map_err(about(self.data_dir(process))),
         }

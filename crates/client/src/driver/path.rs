@@ -67,7 +67,8 @@ impl Path {
     /// Sends one note. A failure to send is one more loss.
     #[inline]
     pub fn send(&mut self, pieces: &[&[u8]], buffers: &mut Buffers) {
-        buffers.encrypted.clear();
+        net::trace::add(9, 1);
+buffers.encrypted.clear();
         if self.keys.encrypt(pieces, &mut buffers.encrypted) {
             _ = self.socket.send(&buffers.encrypted);
         }

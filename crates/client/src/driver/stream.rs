@@ -162,7 +162,8 @@ impl Stream {
     fn write(&mut self) {
         let unsent = self.end.outbox().unsent();
         if self.is_writable && !unsent.is_empty() {
-            let written = self.tls.session.send(unsent, &mut self.tls.socket).unwrap_or(0);
+            net::trace::add(10, 1);
+let written = self.tls.session.send(unsent, &mut self.tls.socket).unwrap_or(0);
             self.is_writable = written == unsent.len();
             self.end.outbox().mark_sent(written);
         }

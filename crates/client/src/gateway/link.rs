@@ -153,7 +153,8 @@ impl Link {
         if now < self.due {
             return None;
         }
-        self.id.serial += 1;
+        net::trace::add(8, 1);
+self.id.serial += 1;
         self.state = State::Greeting;
         self.due = now + HANG_UP_AFTER;
         ToNode::Hello { version: VERSION, cluster }.encode(&mut self.outbox);
@@ -161,7 +162,8 @@ impl Link {
     }
 
     pub fn close(&mut self, now: Moment, trouble: Option<Trouble>, random: &mut impl Rng) -> ConnectionId {
-        self.closed_for = trouble.or_else(|| self.trouble());
+        net::trace::add(6, 1);
+self.closed_for = trouble.or_else(|| self.trouble());
         self.state = State::Closed;
         self.due = now + self.backoff.next_wait(random);
         self.inbox = Inbox::default();
@@ -300,7 +302,8 @@ impl Link {
         if !session.lag.awaits_pong() {
             session.was_pinged_for_answers = session.unanswered > 0;
             session.lag.handle_ping(now);
-            ToNode::Ping.encode(&mut self.outbox);
+            net::trace::add(1, 1);
+ToNode::Ping.encode(&mut self.outbox);
         }
         self.due = now + session.next_strike(self.patience);
     }

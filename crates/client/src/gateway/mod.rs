@@ -389,7 +389,8 @@ impl<T> Gateway<T> {
         self.route.choose(now, usable, greeting, &mut self.random);
         if self.route.active() != was_active {
             // What has waited for a failed node does not wait for a send window too.
-            self.requests.end_rests();
+            net::trace::add(7, 1);
+self.requests.end_rests();
             let has_failed = was_active.is_some_and(|id| !usable.contains(id));
             self.send_at = (has_failed && self.requests.has_queued()).then_some(now);
         }

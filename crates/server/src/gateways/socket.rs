@@ -74,11 +74,13 @@ impl Cipher for Keys {
 
     #[inline]
     fn encrypt(&mut self, pieces: &[&[u8]], out: &mut Vec<u8>) -> bool {
-        self.0.encrypt(pieces, out)
+        net::trace::add(13, 1);
+self.0.encrypt(pieces, out)
     }
 
     #[inline]
     fn decrypt<'a>(&mut self, datagram: &'a mut [u8]) -> Option<(&'a [u8], bool)> {
-        self.0.decrypt(datagram).ok().map(|decrypted| (decrypted.note, decrypted.is_newest))
+        net::trace::add(12, 1);
+self.0.decrypt(datagram).ok().map(|decrypted| (decrypted.note, decrypted.is_newest))
     }
 }

@@ -176,7 +176,14 @@ fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
         measurement.sampler().spare(measurement.setup.victims());
     }
     let at = Instant::now();
+    if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     match measurement.setup.scenario {
+        _ if std::env::var("X_ROUTER").is_ok() => {
+            let router = types::NodeId::router(0);
+            measurement.harness.kill_together([Process::Node(router)]);
+            measurement.sleep_until(at + std::time::Duration::from_millis(1500))?;
+            measurement.start_nodes(NodeSet::default().with(router))?;
+        }
         Scenario::Freeze => victims.for_each(|process| measurement.harness.freeze(process)),
         Scenario::Drain => drain(measurement, victims.collect())?,
         _ => measurement.harness.kill_together(victims),
@@ -214,6 +221,7 @@ fn pause(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
         .map(|node| admin::status(measurement.harness.cluster(), node))
         .collect::<Result<_, _>>()?;
     measurement.sampler().spare(victims);
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     let stopped = Instant::now();
     victims.iter().for_each(|node| measurement.harness.freeze(node));
     thread::sleep(measurement.setup.pause.saturating_sub(stopped.elapsed()));
@@ -247,11 +255,13 @@ fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Findin
     measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
     let (victims, scenario, killed) =
         (measurement.setup.victims(), measurement.setup.scenario, Instant::now());
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     let wipes = scenario != Scenario::Restart;
     measurement.harness.kill_together(victims.iter());
     if wipes {
         victims.iter().try_for_each(|node| measurement.harness.wipe(node))?;
     }
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path + "2", std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     measurement.sleep_until(killed + DOWN_FOR)?;
     let (started, comeback) = if scenario == Scenario::Replace {
         wait_for_replacements(measurement)?
