@@ -32,7 +32,7 @@ impl GatewayEnd {
             match (Streamed::sort(message)?, &mut self.path_monitor) {
                 (Streamed::Offer(number), _) => offered = Some(number),
                 (Streamed::Note(note), Some(path_monitor)) => {
-                    path_monitor.handle_note(Way::Stream, note)?.inspect(|payload| received(payload.whole()));
+                    received(path_monitor.handle_note(Way::Stream, note)?.map_or(&[], |payload| payload.whole()));
                 }
                 _ => received(message.whole()),
             }
@@ -73,6 +73,12 @@ impl GatewayEnd {
             Some(path_monitor) => path_monitor.channel().send(messages, &mut self.outbox, datagram),
             None => self.outbox.push_framed(messages),
         }
+    }
+
+    /// Has the next datagram ask for a sign of life, and returns true, if datagrams are in use.
+    pub fn ask_by_datagram(&mut self) -> bool {
+        let channel = self.path_monitor.as_mut().map(PathMonitor::channel);
+        channel.filter(|it| it.is_open()).map(|it| it.ask(Way::Datagram)).is_some()
     }
 
     /// Sends the questions, acknowledgments and retransmissions that are due, and returns when to come back. For when to

@@ -24,8 +24,10 @@ use crate::{ReliableChannel, Way};
 pub const FIRST_WAIT: Duration = Duration::from_millis(7);
 /// The wait doubles up to this while the node says that nothing is lost.
 const LONGEST_WAIT: Duration = Duration::from_millis(28);
-/// The question on the stream then shares a packet with the ping that follows 15 ms of silence.
+/// How long a question by datagram may go unanswered before it is asked on the stream.
 const WAIT_FOR_REPLY: Duration = Duration::from_millis(8);
+/// That doubles up to this each time that nothing was lost after all. The node was only busy, and such questions keep it so.
+const LONGEST_WAIT_FOR_REPLY: Duration = Duration::from_millis(32);
 /// A batch asks for a note if no answer has come for this long. A router that is well is rarely so silent, and the note still
 /// comes before a question of its own or a ping is due.
 const WAIT_OF_A_BATCH: Duration = Duration::from_millis(6);
@@ -43,6 +45,7 @@ pub struct PathMonitor {
     asked: Option<Way>,
     ask_at: Option<Moment>,
     wait: Duration,
+    wait_for_reply: Duration,
     probe_at: Moment,
     strain: u32,
     /// How many payloads had been sent at the last look.
@@ -60,6 +63,7 @@ impl PathMonitor {
             asked: None,
             ask_at: None,
             wait,
+            wait_for_reply: WAIT_FOR_REPLY,
             probe_at: now,
             strain: 0,
             sent: 0,
@@ -93,6 +97,11 @@ impl PathMonitor {
                 self.wait = FIRST_WAIT;
             } else if self.asked.is_some() {
                 self.wait = (2 * self.wait).min(LONGEST_WAIT);
+            }
+            if heard.losses > 0 {
+                self.wait_for_reply = WAIT_FOR_REPLY;
+            } else if self.asked == Some(Way::Stream) {
+                self.wait_for_reply = (2 * self.wait_for_reply).min(LONGEST_WAIT_FOR_REPLY);
             }
             self.asked = None;
             let relief = u32::from(way == Way::Datagram && heard.payload.is_some());
@@ -134,7 +143,7 @@ impl PathMonitor {
             let way = if self.asked.is_none() { Way::Datagram } else { Way::Stream };
             self.channel.ask(way);
             self.asked = Some(way);
-            self.ask_at = (way == Way::Datagram).then_some(now + WAIT_FOR_REPLY);
+            self.ask_at = (way == Way::Datagram).then_some(now + self.wait_for_reply);
         }
         self.ask_at
     }

@@ -365,6 +365,11 @@ impl<T> GatewayEntry<T> {
     /// Writes to the sockets that may have something due, and returns when to come back.
     fn send(&mut self, now: Moment, buffers: &mut Buffers) -> Moment {
         let Self { gateway, connections, .. } = self;
+        gateway.poll_questions(|ConnectionId { node, .. }| {
+            let connection = leading_to(connections, node).expect("its link is open");
+            connection.is_busy = true;
+            connection.stream.ask_by_datagram()
+        });
         gateway.poll_output(|ConnectionId { node, .. }, messages| {
             let connection = leading_to(connections, node).expect("its link is open");
             connection.is_busy = true;

@@ -122,6 +122,11 @@ impl Stream {
         messages.len()
     }
 
+    /// As [`GatewayEnd::ask_by_datagram`].
+    pub fn ask_by_datagram(&mut self) -> bool {
+        self.end.ask_by_datagram()
+    }
+
     /// Sends what is due, and returns when to come back.
     #[inline]
     pub fn flush(

@@ -56,13 +56,17 @@ impl Lag {
         self.round_trip.unwrap_or_default()
     }
 
+    pub fn knows_round_trip(&self) -> bool {
+        self.round_trip.is_some()
+    }
+
     pub fn awaits_pong(&self) -> bool {
         matches!(self.ping, Ping::Awaited { .. })
     }
 
-    /// How long the ping has been waiting for its pong.
-    pub fn ping_age(&self, now: Moment) -> Option<Duration> {
-        if let Ping::Awaited { sent } = self.ping { Some(now - sent) } else { None }
+    /// When the ping was sent that waits for its pong.
+    pub fn awaited_ping(&self) -> Option<Moment> {
+        if let Ping::Awaited { sent } = self.ping { Some(sent) } else { None }
     }
 
     pub fn handle_request(&mut self, now: Moment, tag: Tag) {

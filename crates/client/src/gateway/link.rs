@@ -7,7 +7,11 @@
 //! which a slow shard does not lengthen. So on a quiet network a node is *suspected* after a fifth of the
 //! gateway's patience, or a few milliseconds later with send windows. That counts only if another node can take over. After all of its patience the node is *silent*.
 //!
-//! Such a node loses its new requests to the standby at once, but keeps its connection for a while. Most
+//! Until then a *question* by datagram stands in for each ping, if the driver can send one, and anything that comes is its reply. A
+//! ping on the stream costs a router several times as much. The pings of a thousand gateways would keep it silent for long enough to
+//! bring the next thousand.
+//!
+//! A node that is left loses its new requests to the standby at once, but keeps its connection for a while. Most
 //! silences are pauses, and thousands of gateways redialling is the last thing that a waking node needs.
 
 use std::mem;
@@ -82,6 +86,10 @@ struct Session {
     is_stalled: bool,
     /// Whether requests were unanswered when the last ping left. The pong to any other ping says nothing of them.
     was_pinged_for_answers: bool,
+    /// When the driver took the first of the questions that nothing has followed yet.
+    asked_at: Option<Moment>,
+    /// Since when a question has waited for the driver. It becomes a ping unless the driver takes it.
+    question: Option<Moment>,
     period: Duration,
     first_send_window: Moment,
 }
@@ -100,6 +108,8 @@ impl Session {
             pongs: None,
             is_stalled: false,
             was_pinged_for_answers: false,
+            asked_at: None,
+            question: None,
             period,
             first_send_window,
         }
@@ -129,7 +139,25 @@ impl Session {
     }
 
     fn expects_message(&self) -> bool {
-        self.unanswered > 0 || self.lag.awaits_pong()
+        self.unanswered > 0 || self.lag.awaits_pong() || self.asked_at.or(self.question).is_some()
+    }
+
+    /// Only a ping measures the round trip, keeps an idle stream open, and gets through where datagrams do not.
+    fn may_ask_by_datagram(&self) -> bool {
+        (1..STRIKES).contains(&self.strikes) && self.lag.knows_round_trip()
+    }
+
+    fn send_ping(&mut self, now: Moment, outbox: &mut Outbox) {
+        self.lag.handle_ping(now);
+        ToNode::Ping.encode(outbox);
+    }
+
+    /// Takes the reply to a ping or a question that was `sent` then.
+    fn handle_reply(&mut self, now: Moment, sent: Option<Moment>) {
+        self.is_stalled = self.was_pinged_for_answers && self.unanswered > 0;
+        if let Some(sent) = sent {
+            self.pongs.get_or_insert_default().observe(now, now - sent);
+        }
     }
 }
 
@@ -181,6 +209,10 @@ impl Link {
             && session.expects_message()
         {
             session.silences.observe(now, now - mem::replace(&mut session.quiet_since, now));
+            session.question = None;
+            if let asked_at @ Some(_) = session.asked_at.take() {
+                session.handle_reply(now, asked_at);
+            }
         }
         let mut inbox = mem::take(&mut self.inbox);
         inbox
@@ -227,10 +259,7 @@ impl Link {
             }
             (ToGateway::Pong, State::Ready(session)) => {
                 self.backoff = Backoff::default();
-                session.is_stalled = session.was_pinged_for_answers && session.unanswered > 0;
-                if let Some(took) = session.lag.ping_age(now) {
-                    session.pongs.get_or_insert_default().observe(now, took);
-                }
+                session.handle_reply(now, session.lag.awaited_ping());
                 if session.lag.handle_pong(now) {
                     self.shunning.handle_prompt_pong(now);
                 }
@@ -299,8 +328,10 @@ impl Link {
         }
         if !session.lag.awaits_pong() {
             session.was_pinged_for_answers = session.unanswered > 0;
-            session.lag.handle_ping(now);
-            ToNode::Ping.encode(&mut self.outbox);
+            session.question = session.may_ask_by_datagram().then_some(now);
+            if session.question.is_none() {
+                session.send_ping(now, &mut self.outbox);
+            }
         }
         self.due = now + session.next_strike(self.patience);
     }
@@ -320,7 +351,20 @@ impl Link {
         self.outbox.prefetch();
     }
 
+    pub fn offer_question(&mut self, ask: &mut impl FnMut(ConnectionId) -> bool) {
+        if let State::Ready(session) = &mut self.state
+            && let Some(at) = session.question.take_if(|_| ask(self.id))
+        {
+            session.asked_at.get_or_insert(at);
+        }
+    }
+
     pub fn offer_output(&mut self, write: &mut impl FnMut(ConnectionId, &[u8]) -> usize) {
+        if let State::Ready(session) = &mut self.state
+            && let Some(at) = session.question.take()
+        {
+            session.send_ping(at, &mut self.outbox);
+        }
         if !self.outbox.unsent().is_empty() {
             let written = write(self.id, self.outbox.unsent());
             self.outbox.mark_sent(written);

@@ -220,6 +220,14 @@ impl<T> Gateway<T> {
         self.actions.pop_front()
     }
 
+    /// Names each connection whose node should show that it is alive. `ask` returns whether it will bring that about by datagram.
+    /// Otherwise, or if this is never called, the next `poll_output` has a ping.
+    pub fn poll_questions(&mut self, mut ask: impl FnMut(ConnectionId) -> bool) {
+        for id in self.open.iter() {
+            self.links[id].offer_question(&mut ask);
+        }
+    }
+
     /// Offers each connection's unsent bytes to `write`, which returns how many it took.
     pub fn poll_output(&mut self, mut write: impl FnMut(ConnectionId, &[u8]) -> usize) {
         for id in self.open.iter() {

@@ -54,6 +54,7 @@ impl GatewayHost {
     /// Passes the gateway's output through each connection's transport. Returns what leaves, and when to come back.
     pub(super) fn send(&mut self, now: Moment) -> (Vec<(ConnectionId, LineEvent)>, Moment) {
         let mut sent = Vec::new();
+        self.core.poll_questions(|it| self.links.get_mut(&it).expect("it is open").end.ask_by_datagram());
         self.core.poll_output(|connection, messages| {
             let Link { end, cipher, .. } = self.links.get_mut(&connection).expect("it is open");
             end.send(messages, |note| sent.push((connection, datagram_of(*cipher, note))));
