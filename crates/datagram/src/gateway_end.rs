@@ -32,7 +32,9 @@ impl GatewayEnd {
             match (Streamed::sort(message)?, &mut self.path_monitor) {
                 (Streamed::Offer(number), _) => offered = Some(number),
                 (Streamed::Note(note), Some(path_monitor)) => {
-                    received(path_monitor.handle_note(Way::Stream, note)?.map_or(&[], |payload| payload.whole()));
+                    received(
+                        path_monitor.handle_note(Way::Stream, note)?.map_or(&[], |payload| payload.whole()),
+                    );
                 }
                 _ => received(message.whole()),
             }

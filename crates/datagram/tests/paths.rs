@@ -286,6 +286,18 @@ fn a_pause_brings_two_questions_and_no_repairs() {
 }
 
 #[test]
+fn a_node_that_keeps_pausing_is_soon_asked_only_by_datagram() {
+    let mut world = World::opened();
+    for _ in 0..20 {
+        world.is_node_paused = true;
+        world.run(25, 1);
+        world.is_node_paused = false;
+        world.run(10, 0);
+    }
+    assert_eq!((world.up.streamed_count, world.unanswered.len()), (2, 0));
+}
+
+#[test]
 fn a_path_that_turns_black_is_left_soon_and_used_again_once_it_heals() {
     for [up, down] in [[BLACK, BLACK], [BLACK, Conditions::default()], [Conditions::default(), BLACK]] {
         let mut world = World::opened();

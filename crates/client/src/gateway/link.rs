@@ -71,6 +71,12 @@ enum State {
     Ready(Session),
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Probe {
+    Question,
+    Ping,
+}
+
 #[derive(Debug)]
 struct Session {
     serving: bool,
@@ -143,8 +149,9 @@ impl Session {
     }
 
     /// Only a ping measures the round trip, keeps an idle stream open, and gets through where datagrams do not.
-    fn may_ask_by_datagram(&self) -> bool {
-        (1..STRIKES).contains(&self.strikes) && self.lag.knows_round_trip()
+    fn probe_for_silence(&self) -> Probe {
+        let may_ask = (1..STRIKES).contains(&self.strikes) && self.lag.knows_round_trip();
+        if may_ask { Probe::Question } else { Probe::Ping }
     }
 
     fn send_ping(&mut self, now: Moment, outbox: &mut Outbox) {
@@ -223,7 +230,7 @@ impl Link {
             self.due =
                 now + if session.expects_message() { session.next_strike(self.patience) } else { IDLE_PING };
             if session.lag.handle_message(now) && !self.shunning.is_on() {
-                self.ping(now);
+                self.probe(now, Probe::Ping);
             }
         }
         Ok(())
@@ -284,7 +291,8 @@ impl Link {
             _ => return Err(Trouble::Silent),
         };
         session.strikes += u32::from(session.expects_message());
-        self.ping(now);
+        let probe = session.probe_for_silence();
+        self.probe(now, probe);
         Ok(())
     }
 
@@ -294,7 +302,8 @@ impl Link {
             && session.strikes < STRIKES_OF_DOUBT
         {
             session.strikes = STRIKES_OF_DOUBT;
-            self.ping(now);
+            let probe = session.probe_for_silence();
+            self.probe(now, probe);
         }
     }
 
@@ -308,7 +317,7 @@ impl Link {
         let Some(Session { lag, .. }) = self.session() else { return false };
         let was_prompt = lag.was_prompt_after(moment);
         if was_prompt.is_none() && !lag.awaits_pong() {
-            self.ping(now);
+            self.probe(now, Probe::Ping);
         }
         was_prompt == Some(true)
     }
@@ -321,14 +330,14 @@ impl Link {
         self.shunning.is_on()
     }
 
-    fn ping(&mut self, now: Moment) {
+    fn probe(&mut self, now: Moment, probe: Probe) {
         let State::Ready(session) = &mut self.state else { panic!("only a node that has greeted is pinged") };
         if !session.expects_message() {
             session.quiet_since = now;
         }
         if !session.lag.awaits_pong() {
             session.was_pinged_for_answers = session.unanswered > 0;
-            session.question = session.may_ask_by_datagram().then_some(now);
+            session.question = (probe == Probe::Question).then_some(now);
             if session.question.is_none() {
                 session.send_ping(now, &mut self.outbox);
             }

@@ -3,6 +3,7 @@
 mod connections;
 mod lag;
 mod outcomes;
+mod questions;
 mod random;
 mod routers;
 mod storms;

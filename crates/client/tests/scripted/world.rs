@@ -31,6 +31,11 @@ pub struct Node {
     pub attempts: Vec<Attempt>,
     pub dials: usize,
     pub pings: usize,
+    /// Whether the gateway's driver can send it questions by datagram, and whether those are lost.
+    pub has_datagrams: bool,
+    pub loses_datagrams: bool,
+    pub questions: usize,
+    owes_note: bool,
     pub messages: usize,
     pub outbox: Outbox,
     inbox: Inbox,
@@ -185,6 +190,12 @@ impl World {
             node.dials += usize::from(is_new);
             node.start_afresh(is_new.then_some(connection));
         }
+        self.gateway.poll_questions(|connection| {
+            let node = &mut self.nodes[connection.node.index()];
+            node.questions += usize::from(node.has_datagrams);
+            node.owes_note |= node.has_datagrams && !node.loses_datagrams;
+            node.has_datagrams
+        });
         self.gateway.poll_output(|connection, bytes| {
             let taken = if self.is_blocked { &[] } else { bytes };
             self.nodes[connection.node.index()].unread.extend_from_slice(taken);
@@ -205,7 +216,7 @@ impl World {
                 has_events = true;
             } else if !node.is_frozen {
                 node.read(self.now, connection);
-                if !node.outbox.unsent().is_empty() {
+                if std::mem::take(&mut node.owes_note) || !node.outbox.unsent().is_empty() {
                     node.on_the_way.push_back((self.now + node.delay, std::mem::take(&mut node.outbox)));
                 }
                 while let Some((_, said)) = node.on_the_way.pop_front_if(|(due, _)| *due <= self.now) {
