@@ -234,7 +234,7 @@ impl Timing {
             tie: (hung + stall) / 2,
             settle,
             late_for_copy: slot.max(Duration::from_millis(3)),
-            longest_copy: Duration::from_secs(60),
+            longest_copy: Duration::from_secs(std::env::var("X_COPY").map_or(60, |it| it.parse().unwrap())),
             hung,
             stuck_job: hung * 5,
             range_overdue: hung * 2,

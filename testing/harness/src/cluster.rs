@@ -290,7 +290,7 @@ impl LocalCluster {
         let process = process.into();
         self.kill(process);
         let it = self.data_dir(process);
-        match if std::env::var("X_ASIDE").is_ok() { fs::rename(&it, it.with_extension("aside")) } else { fs::remove_dir_all(&it) } {
+        match if std::env::var("X_ASIDE").is_ok() { let own = Path::new("/dev/shm/x-own").join(it.file_name().unwrap()); fs::create_dir_all(&own).unwrap(); fs::rename(&it, it.with_extension("aside")).and_then(|()| std::os::unix::fs::symlink(own, &it)) } else { fs::remove_dir_all(&it) } {
             Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
             outcome => outcome.map_err(about(self.data_dir(process))),
         }
