@@ -100,7 +100,7 @@ impl PathMonitor {
             }
             if heard.losses > 0 {
                 self.wait_for_reply = WAIT_FOR_REPLY;
-            } else if self.asked == Some(Way::Stream) && !*{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_PINGS").is_ok()); &*X } {
+            } else if self.asked == Some(Way::Stream) && !*{ static X: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var("X_SHORT").is_ok()); &*X } {
                 self.wait_for_reply = (2 * self.wait_for_reply).min(LONGEST_WAIT_FOR_REPLY);
             }
             self.asked = None;

@@ -377,7 +377,9 @@ impl<T> Requests<T> {
     }
 
     fn make_timers_afresh(&mut self) {
+        let x = std::time::Instant::now();
         self.timers = self.tags().filter_map(|tag| self.timer_of(tag)).collect();
+        net::trace::max(11, x.elapsed().as_micros() as u64); net::trace::add(12, x.elapsed().as_micros() as u64);
         self.untimed_due = NEVER;
     }
 
