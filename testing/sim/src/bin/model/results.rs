@@ -336,7 +336,10 @@ impl Model for Results {
             let senders = (0..NODES).filter(|&from| !state.nodes[node].inboxes[from].is_empty());
             steps.extend(senders.map(|from| Step::Hear { node, from }));
             if node != WITNESS {
-                steps.extend([Step::Apply(node, 0), Step::Apply(node, 1), Step::Record(node)]);
+                steps.extend([Step::Apply(node, 0), Step::Record(node)]);
+                // Digests are only compared, so an entry's first may as well be 0.
+                let next = slot(state.nodes[node].applied.len() + 1);
+                steps.extend(state.decided.iter().any(|it| it.slot == next).then_some(Step::Apply(node, 1)));
             }
         }
         if state.epoch == self.epochs {
