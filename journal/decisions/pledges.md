@@ -45,6 +45,7 @@ The results before a cut were not pledged in the new epoch, so they are treated 
 **It may be wrong.** A replica with bad memory pledges a wrong digest, and its sound replay after a restart then differs from that. It must not stop, as the runbook mends such a fault by restarting. Only members of an entry's epoch make its pledges, and an answered entry's are all equal. So two that differ prove that nothing from there on was answered, and replicas exchange theirs as an epoch begins.
 
 `cargo xtask model --only "Rule 4"` runs the shipped rules with fetches, cuts, torn batches, restarts, a destroyed disk and ledgers that decide either way. One entry through three epochs holds in all 1,816,341 states. The search of two entries through two epochs had found nothing when it was stopped after 12 minutes of CPU. Those were the bounds of the model before it had disks, so they stay in the suite, and have yet to be run to the end.
+Trying only one digest for an entry's first result cuts the search of one entry to 1,185,628 states. With that, two entries had not ended after about 4 minutes on four threads of a busy machine. The mutants have not been run with it, and a pledge that outlives a trim breaks its symmetry.
 Its tests break seven parts of the rule in turn, and each is caught. Four `rule-4-*` scenarios with `pledge` in their names stage the same on the real log, and `answer-takes-one-round-trip` keeps the gain.
 
 ## Options that were only reasoned about
