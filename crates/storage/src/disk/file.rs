@@ -257,6 +257,8 @@ impl DiskFile for OpenFile {
     }
 
     fn drop_cached_pages(&self) -> io::Result<()> {
+        // The kernel would otherwise read megabytes ahead in one request, and the log's writes would wait behind that.
+        rustix::fs::fadvise(&self.file, 0, None, Advice::Random)?;
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }

@@ -87,6 +87,6 @@ pub trait DiskFile: Send + Sync {
         Ok(())
     }
 
-    /// Has later reads of what is durable go to the disk, and not to the page cache.
+    /// Has later reads of what is durable go to the disk, and not to the page cache. They fetch no more than they ask for.
     fn drop_cached_pages(&self) -> io::Result<()>;
 }
