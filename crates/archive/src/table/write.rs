@@ -3,6 +3,7 @@
 use std::num::NonZero;
 use std::sync::{Arc, LazyLock};
 use std::thread::available_parallelism;
+use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
 use client::feed::Change;
@@ -24,14 +25,22 @@ use types::cache::{Address, prefetch};
 use super::columns::{ACCOUNT, COLUMNS, Column, Field, PLACE, Row, SLOT, TIME, WALL};
 use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 
-/// A busy feed needs about three cores. With a few more, a full file takes less time than the next needs to fill.
-const MOST_THREADS: usize = 8;
+/// A busy feed needs about three cores. More would work in bursts, which delay whatever shares the machine.
+static FEW_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| start_threads(3));
+/// These are for changes that are older than [`FRESH`], so that an archiver which is behind catches up.
+static MANY_THREADS: LazyLock<ThreadPool> = LazyLock::new(|| start_threads(8));
+const FRESH: Duration = Duration::from_secs(2);
 
-static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let count = available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+fn start_threads(most: usize) -> ThreadPool {
+    let count = available_parallelism().map_or(1, NonZero::get).min(most);
     let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "encode".into());
     threads.build().expect("a few threads can be started")
-});
+}
+
+fn is_fresh(change: &Change) -> bool {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    now.abs_diff(Duration::from_nanos(change.wall.0)) <= FRESH
+}
 
 /// One column of one row group, encoded apart from its file.
 type Chunk = (Bytes, ColumnCloseResult);
@@ -39,7 +48,9 @@ type Chunk = (Bytes, ColumnCloseResult);
 /// The file of a run. `changes` must have each account's in the order of their positions. Release 0.4 reads it unless it `has_wall`.
 pub fn encode<'a>(changes: impl IntoIterator<Item = &'a Change>, has_wall: bool) -> Bytes {
     let changes: Vec<&Change> = changes.into_iter().collect();
-    let file = THREADS.install(|| write_file(&changes, if has_wall { COLUMNS } else { &COLUMNS[..WALL] }));
+    let threads =
+        if changes.last().is_some_and(|last| is_fresh(last)) { &FEW_THREADS } else { &MANY_THREADS };
+    let file = threads.install(|| write_file(&changes, if has_wall { COLUMNS } else { &COLUMNS[..WALL] }));
     checksums::insert(file.expect("the columns fit the schema, and memory takes any write"))
 }
 
