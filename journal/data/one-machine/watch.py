@@ -1,0 +1,181 @@
+"""Runs `clockwork bench --json`, watches the kernel beside it, and says what went on in the slow ticks of 100 ms.
+
+    watch.py [--trace] PROGRAM bench ...
+
+`--trace` records every request to the disk, and needs root and `perf`.
+"""
+
+import glob
+import json
+import re
+import shutil
+import signal
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter, defaultdict
+from datetime import datetime
+from pathlib import Path
+from typing import Any
+
+Ticks = dict[str, dict[int, float]]
+VMSTAT = {"pgfault": "flt", "thp_fault_alloc": "thp", "compact_stall": "cmp", "pgsteal_kswapd": "rcl", "nr_dirtied": "dirt"}
+EVENT = re.compile(r"\s*(.+?)\s+([\d.]+):\s+block:block_\w+_(\w+): \S+ (\w+) (?:\d+ )?(?:\(.*?\) )?(\d+) \+ (\d+)")
+
+
+def counters() -> dict[str, float]:
+    cpu = Path("/proc/stat").read_text().split(maxsplit=10)
+    found = {"steal": 10.0 * int(cpu[8]), "sys": 10.0 * (int(cpu[3]) + int(cpu[6]) + int(cpu[7])), "usr": 10.0 * int(cpu[1])}
+    for name, value in map(str.split, Path("/proc/vmstat").read_text().splitlines()):
+        if name in VMSTAT:
+            found[VMSTAT[name]] = int(value)
+    return found
+
+
+def threads() -> dict[str, tuple[str, list[int]]]:
+    """Each thread's time on a core, its time in the queue for one, and its turns."""
+    found = {}
+    for task in glob.glob("/proc/[0-9]*/task/*"):
+        try:
+            name = re.sub(r"[-\d]+$", "", Path(task, "comm").read_text().strip())
+            found[task] = (name, [int(it) for it in Path(task, "schedstat").read_text().split()])
+        except OSError:
+            pass
+    return found
+
+
+def quantiles(values: list[float], shares: tuple[float, ...] = (0.5, 0.99, 0.999)) -> str:
+    values.sort()
+    return "/".join(f"{values[int(share * (len(values) - 1))]:.2f}" for share in shares)
+
+
+def disk(trace: str, origin: float, span: range, ticks: Ticks) -> None:
+    script = ["perf", "script", "-i", trace, "-F", "comm,time,event,trace"]
+    lines = subprocess.Popen(script, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL, text=True).stdout or []
+    flying: dict[tuple[str, str], tuple[float, str, int]] = {}
+    times: dict[str, list[float]] = defaultdict(list)
+    sizes: Counter[str] = Counter()
+    logged: set[str] = set()
+    busy = since = 0.0
+    for match in filter(None, map(EVENT.match, lines)):
+        thread, when, event, flags, sector, sectors = match.groups()
+        at, key = float(when) - origin, ("F", "") if flags == "FF" else (flags[0], sector)
+        if int(at * 10) not in span or (sectors == "0" and flags != "FF"):
+            continue
+        if event == "queue":
+            logged |= {sector} if thread == "disk-log" else set()
+        elif event == "issue":
+            since = since if flying else at
+            kind = key[0] + ("m" if "M" in flags else "" if key[0] != "W" else "log" if sector in logged else "")
+            logged.discard(sector)
+            flying[key] = (at, kind, int(sectors) * 512)
+        elif key in flying:
+            began, kind, size = flying.pop(key)
+            busy += 0 if flying else at - since
+            times[kind].append(1e3 * (at - began))
+            sizes[kind] += size
+            tick = int(began * 10)
+            ticks[kind + "MB"][tick] += size / 1e6
+            if kind in ("F", "Wlog"):
+                ticks[kind + "max"][tick] = max(ticks[kind + "max"][tick], 1e3 * (at - began))
+    seconds = len(span) / 10
+    ticks.pop("FMB", None)
+    each = (f"{k} {len(v) / seconds:.0f}/s {sizes[k] / seconds / 1e6:.0f}MB {quantiles(v)}" for k, v in times.items())
+    print(f"disk busy {busy / seconds:.2f};", "; ".join(each))
+
+
+def summary(report: Any) -> None:
+    step = report["steps"][0]
+    usage = step["usage"]
+    print(
+        *(f"{step[it + '_ms']:.1f}" for it in ("p50", "p99", "p999", "max")),
+        f"cores {sum(usage['node_cores'].values()):.1f} load {sum(usage['load_cores'].values()):.1f} steal {usage['steal_s']:.1f}",
+        f"late {step['late_p99_ms']:.1f} refused {step['refused']} unknown {step['unknown']} evict {usage['evictions']}",
+        f"ckpt {usage['checkpoints']} msg {usage['messages_per_s'] / 1e3:.0f}k",
+        step.get("archiver") or "",
+    )
+    print("10s:", *(f"{it['p99_ms']:.1f}" for it in step["windows"]))
+    stages = usage.get("stages", []) + [[it, usage[it]] for it in ("inside", "sync", "loan", "core_lateness") if it in usage]
+    print(*(f"{name[:4]} {it['p50_ms']:.2f}/{it['p99_ms']:.1f}" for name, it in stages))
+    cores = usage["node_cores_by_thread"].items()
+    print(*(f"{name} {it['user']:.2f}+{it['system']:.2f}" for name, it in cores if sum(it.values()) > 0.05))
+
+
+def waits(looks: list[tuple[float, dict[str, tuple[str, list[int]]]]]) -> None:
+    (first_at, first), (last_at, last) = looks[0], looks[-1]
+    sums: dict[str, list[float]] = defaultdict(lambda: [0.0] * 4)
+    for task in first.keys() & last.keys():
+        grown = [(after - before) / (last_at - first_at) for before, after in zip(first[task][1], last[task][1])]
+        if grown[0] > 5e6:
+            sums[last[task][0]] = [a + b for a, b in zip(sums[last[task][0]], [1, *grown])]
+    print("n run queue kwakes:", *(f"{k} {v[0]:.0f} {v[1] / 1e9:.2f} {v[2] / 1e9:.2f} {v[3] / 1e3:.0f};" for k, v in sums.items()))
+
+
+def slow_ticks(p99: list[float], span: range, ticks: Ticks) -> None:
+    names = [name for name, values in ticks.items() if any(values[it] for it in span)]
+    print("ticks", *names)
+    for low, high in ((0, 9), (9, 10), (10, 13), (13, 20), (20, 1e12)):
+        if chosen := [it for it in span if low <= p99[it] < high]:
+            print(f">{low} n={len(chosen)}", *(f"{statistics.fmean(ticks[n][it] for it in chosen):.3g}" for n in names))
+    worst: list[int] = []
+    for tick in sorted(span, key=lambda it: -p99[it]):
+        if len(worst) < 4 and all(abs(tick - it) > 10 for it in worst):
+            worst.append(tick)
+            print(f"@{tick / 10} {p99[tick]:.0f}:", *(f"{max(ticks[n][tick], ticks[n][tick + 1]):.0f}" for n in names))
+
+
+def logs(folder: str, started: float, span: range) -> None:
+    said: dict[str, list[str]] = defaultdict(list)
+    for path in Path(folder).rglob("*.log"):
+        for match in re.finditer(r"^(\d{4}-\S+Z)\s+(.*)", path.read_text(), re.M):
+            at = datetime.fromisoformat(match[1]).timestamp() - started
+            if int(at * 10) in span:
+                said[re.sub(r"[\d.]+", "", match[2])[:70]].append(f"{at:.1f}")
+    for line, times in list(said.items())[:5]:
+        print(line, *times[:6])
+
+
+def main() -> None:
+    is_traced = sys.argv[1] == "--trace"
+    command = [*sys.argv[1 + is_traced :], "--json", "--keep-logs"]
+    offset, work = time.time() - time.monotonic(), Path(tempfile.mkdtemp())
+    record = f"perf record -q -a -k monotonic -e block:block_bio_queue,block:block_rq_issue,block:block_rq_complete -o {work}/trace"
+    perf = subprocess.Popen(record.split()) if is_traced else None
+    bench = subprocess.Popen(command, stdout=(work / "out").open("w"), stderr=(work / "err").open("w"))
+    samples, looks = [], []
+    while bench.poll() is None:
+        samples.append((time.monotonic(), counters()))
+        if len(samples) % 100 == 0:
+            looks.append((time.monotonic(), threads()))
+        time.sleep(0.04)
+    if perf:
+        perf.send_signal(signal.SIGINT)
+        perf.wait()
+    errors = (work / "err").read_text()
+    if bench.returncode:
+        print("FAILED", errors[-500:])
+    report = json.loads((work / "out").read_text())
+    started, step = report["started_ns"] / 1e9, report["steps"][0]
+    origin, span = started - offset, range(int(step["from_s"] * 10), int(step["to_s"] * 10))
+    ticks: Ticks = defaultdict(lambda: defaultdict(float))
+    for (began, before), (ended, after) in zip(samples, samples[1:]):
+        first, last = int((began - origin) * 10), int((ended - origin) * 10)
+        share = 1.0 if first == last else (origin + (first + 1) / 10 - began) / (ended - began)
+        for name in after:
+            ticks[name][first] += share * (after[name] - before[name])
+            ticks[name][last] += (1 - share) * (after[name] - before[name])
+    summary(report)
+    if len(looks := [it for it in looks if int((it[0] - origin) * 10) in span]) > 1:
+        waits(looks)
+    if perf:
+        disk(f"{work}/trace", origin, span, ticks)
+    slow_ticks([it["p99_ms"] for it in report["ticks"]], span, ticks)
+    for folder in re.findall(r"logs are in (\S+)", errors):
+        logs(folder, started, span)
+        shutil.rmtree(folder)
+    shutil.rmtree(work)
+
+
+main()
