@@ -175,11 +175,23 @@ impl Driver {
         }
     }
 
+    fn relend(&mut self) -> Result<(), NodeError> {
+        if storage::knob!("RELEND", 0) == 1 {
+            let now = self.clock.now();
+            self.take_back_ledger(now);
+            while let Some((member, action)) = self.process.poll_action() {
+                self.perform(member, action)?;
+            }
+        }
+        Ok(())
+    }
+
     fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
         let now = self.clock.monotonic();
         self.timings.iteration.record(now - iteration_started);
         let awaits_ledger = self.process.replica().is_some_and(Node::awaits_ledger);
-        if now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
+        let polls = storage::knob!("POLL", 0) == 1 && self.process.replica().is_some_and(Node::is_ledger_behind);
+        if !polls && now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
             let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
             self.outside.wakeup.wait(socket, deadline - now);
             let woken = self.clock.monotonic();
@@ -439,6 +451,7 @@ impl router::Driver for Driver {
 
     fn take_inputs(&mut self) -> Result<Now, NodeError> {
         self.outside.wakeup.forget_rings();
+        self.relend()?;
         while let Some(failure) = self.failed_calls.pop() {
             self.handle(failure)?;
         }
@@ -450,8 +463,10 @@ impl router::Driver for Driver {
             self.stopwatch.note_parcel(parcel.ticket, || self.clock.monotonic());
             self.process.handle_parcel(parcel, commands);
         });
+        self.relend()?;
         let now = self.hear_peers();
         self.take_back_ledger(now);
+        self.relend()?;
         self.watch_disks(now);
         self.now = now;
         Ok(now)

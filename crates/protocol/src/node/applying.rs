@@ -71,6 +71,20 @@ impl Node {
             None => self.cx.act(Action::Discard(ledger)),
         }
         self.return_results(results);
+        if storage::knob!("RELEND", 0) == 1 && self.is_calm() {
+            self.tend_ledger();
+            if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
+                && let Some(run) = replica.next_run(&self.cx, true)
+                && run.bytes() >= self.cx.config.least_loan_bytes
+            {
+                self.cx.lend(replica.ledger.lend(run));
+            }
+        }
+    }
+
+    /// Trial only.
+    pub fn is_ledger_behind(&self) -> bool {
+        self.shard_state.replica().is_some_and(Replica::is_ledger_behind)
     }
 
     /// Whether it needs the result of its [`Action::Apply`] at once. If not, that can wait until it next advances anyway.
