@@ -1,8 +1,8 @@
 """Runs `clockwork bench --json`, watches the kernel beside it, and says what went on in the slow ticks of 100 ms.
 
-    watch.py [--trace] PROGRAM bench ...
+    watch.py [--trace | --brief] PROGRAM bench ...
 
-`--trace` records every request to the disk, and needs root and `perf`.
+`--trace` records every request to the disk, and needs root and `perf`. `--brief` prints one line.
 """
 
 import glob
@@ -103,6 +103,20 @@ def summary(report: Any) -> None:
     print(*(f"{name} {it['user']:.2f}+{it['system']:.2f}" for name, it in cores if sum(it.values()) > 0.05))
 
 
+def brief(report: Any) -> None:
+    step = report["steps"][0]
+    usage = step["usage"]
+    cores = {name: sum(it.values()) for name, it in usage["node_cores_by_thread"].items()}
+    stages = dict(usage["stages"])
+    print(
+        *(f"{step[it + '_ms']:.2f}" for it in ("p50", "p99", "p999")),
+        f"cores {sum(usage['node_cores'].values()):.2f}",
+        *(f"{name[0]}{cores.get(name, 0):.2f}" for name in ("router", "core", "ledger", "disk-log")),
+        f"steal {usage['steal_s']:.1f} ref {step['refused']} ev {usage['evictions']}",
+        *(f"{name[:3]} {stages[name]['mean_ms']:.2f}/{stages[name]['p99_ms']:.1f}" for name in ("ledger", "sync", "agreement", "reply")),
+    )
+
+
 def waits(looks: list[tuple[float, dict[str, tuple[str, list[int]]]]]) -> None:
     (first_at, first), (last_at, last) = looks[0], looks[-1]
     sums: dict[str, list[float]] = defaultdict(lambda: [0.0] * 4)
@@ -138,8 +152,8 @@ def logs(folder: str, started: float, span: range) -> None:
 
 
 def main() -> None:
-    is_traced = sys.argv[1] == "--trace"
-    command = [*sys.argv[1 + is_traced :], "--json", "--keep-logs"]
+    is_traced, is_brief = sys.argv[1] == "--trace", sys.argv[1] == "--brief"
+    command = [*sys.argv[1 + (is_traced or is_brief) :], "--json", *([] if is_brief else ["--keep-logs"])]
     offset, work = time.time() - time.monotonic(), Path(tempfile.mkdtemp())
     record = f"perf record -q -a -k monotonic -e block:block_bio_queue,block:block_rq_issue,block:block_rq_complete -o {work}/trace"
     perf = subprocess.Popen(record.split()) if is_traced else None
@@ -157,6 +171,9 @@ def main() -> None:
     if bench.returncode:
         print("FAILED", errors[-500:])
     report = json.loads((work / "out").read_text())
+    if is_brief:
+        shutil.rmtree(work)
+        return brief(report)
     started, step = report["started_ns"] / 1e9, report["steps"][0]
     origin, span = started - offset, range(int(step["from_s"] * 10), int(step["to_s"] * 10))
     ticks: Ticks = defaultdict(lambda: defaultdict(float))
