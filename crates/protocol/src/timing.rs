@@ -219,7 +219,7 @@ impl Timing {
             idle_entry: millis(4_000),
             entry_in_gap: millis(1_000),
             end_mark: slot * 10,
-            pledge: Duration::from_micros(storage::knob!("PLEDGE_US", 500)),
+            pledge: slot / 2,
             crash,
             suspect,
             missed: suspect / 2,

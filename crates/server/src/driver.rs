@@ -165,22 +165,16 @@ impl Driver {
         Ok(self.network.next_deadline().map_or(deadline, |due| due.min(deadline)))
     }
 
-    fn take_back_ledger(&mut self, now: Now) {
+    /// A ledger that is behind stands idle until this is called, so that is done both before and after the other inputs.
+    fn take_back_ledger(&mut self, now: Now) -> Result<(), NodeError> {
         while let Some((life, applied, took)) = self.ledger_thread.as_ref().and_then(LedgerThread::take_back)
         {
             self.timings.apply.record(took);
             if self.members().is_present(life) {
                 self.process.handle(now, router::Input::Applied(life.member, applied));
-            }
-        }
-    }
-
-    fn relend(&mut self) -> Result<(), NodeError> {
-        if storage::knob!("RELEND", 0) == 1 {
-            let now = self.clock.now();
-            self.take_back_ledger(now);
-            while let Some((member, action)) = self.process.poll_action() {
-                self.perform(member, action)?;
+                if let Some(loan) = self.process.member_mut(life.member).and_then(Node::poll_loan) {
+                    self.perform(life.member, loan)?;
+                }
             }
         }
         Ok(())
@@ -190,8 +184,7 @@ impl Driver {
         let now = self.clock.monotonic();
         self.timings.iteration.record(now - iteration_started);
         let awaits_ledger = self.process.replica().is_some_and(Node::awaits_ledger);
-        let polls = storage::knob!("POLL", 0) == 1 && self.process.replica().is_some_and(Node::is_ledger_behind);
-        if !polls && now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
+        if now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
             let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
             self.outside.wakeup.wait(socket, deadline - now);
             let woken = self.clock.monotonic();
@@ -451,7 +444,8 @@ impl router::Driver for Driver {
 
     fn take_inputs(&mut self) -> Result<Now, NodeError> {
         self.outside.wakeup.forget_rings();
-        self.relend()?;
+        let began = self.clock.now();
+        self.take_back_ledger(began)?;
         while let Some(failure) = self.failed_calls.pop() {
             self.handle(failure)?;
         }
@@ -463,10 +457,8 @@ impl router::Driver for Driver {
             self.stopwatch.note_parcel(parcel.ticket, || self.clock.monotonic());
             self.process.handle_parcel(parcel, commands);
         });
-        self.relend()?;
         let now = self.hear_peers();
-        self.take_back_ledger(now);
-        self.relend()?;
+        self.take_back_ledger(now)?;
         self.watch_disks(now);
         self.now = now;
         Ok(now)

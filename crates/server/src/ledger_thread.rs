@@ -35,21 +35,9 @@ impl LedgerThread {
         let ((give_back, returns), is_awaited) = (bounded(MOST_LOANS), Arc::<AtomicBool>::default());
         let end = Self { loans, returns, is_awaited: Arc::clone(&is_awaited) };
         threads::spawn("ledger", Priority::Normal, move || {
-            let mut spin_until = Instant::now();
-            loop {
-                let next = loop {
-                    match lent.try_recv() {
-                        Ok(it) => break Ok(it),
-                        Err(_) if Instant::now() < spin_until => std::hint::spin_loop(),
-                        Err(_) => break lent.recv(),
-                    }
-                };
-                let Ok((life, loan)) = next else { return };
+            for (life, loan) in lent {
                 let started = Instant::now();
-                let applied = loan.apply(|| started.elapsed() < Duration::from_micros(storage::knob!("LOAN_US", LONGEST_LOAN.as_micros() as u64)));
-                if started.elapsed() > Duration::from_micros(650) {
-                    spin_until = Instant::now() + Duration::from_micros(storage::knob!("SPIN_US", 0));
-                }
+                let applied = loan.apply(|| started.elapsed() < LONGEST_LOAN);
                 _ = give_back.send((life, applied, started.elapsed()));
                 fence(SeqCst);
                 if is_awaited.load(SeqCst) {

@@ -71,20 +71,28 @@ impl Node {
             None => self.cx.act(Action::Discard(ledger)),
         }
         self.return_results(results);
-        if storage::knob!("RELEND", 0) == 1 && self.is_calm() {
-            self.tend_ledger();
-            if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
-                && let Some(run) = replica.next_run(&self.cx, true)
-                && run.bytes() >= self.cx.config.least_loan_bytes
-            {
-                self.cx.lend(replica.ledger.lend(run));
-            }
+        self.lend_again();
+    }
+
+    /// In a burst the ledger has no time to spare, so it leaves with the next entries at once, and not at the end of the
+    /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
+    fn lend_again(&mut self) {
+        if !self.is_calm() {
+            return;
+        }
+        self.tend_ledger();
+        if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
+            && let Some(run) = replica.next_run(&self.cx, true)
+            && run.bytes() >= self.cx.config.least_loan_bytes
+        {
+            self.cx.lend(replica.ledger.lend(run));
         }
     }
 
-    /// Trial only.
-    pub fn is_ledger_behind(&self) -> bool {
-        self.shard_state.replica().is_some_and(Replica::is_ledger_behind)
+    /// The [`Action::Apply`] that [`handle_applied`](Self::handle_applied) has just led to, if any. It need not wait for
+    /// the actions before it.
+    pub fn poll_loan(&mut self) -> Option<Action> {
+        self.cx.actions.pop_back_if(|action| matches!(action, Action::Apply(_)))
     }
 
     /// Whether it needs the result of its [`Action::Apply`] at once. If not, that can wait until it next advances anyway.

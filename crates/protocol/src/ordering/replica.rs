@@ -188,7 +188,7 @@ impl Replica {
                         && bytes as u64 <= cx.config.tuning.speculation_bytes
                 }
             };
-            if !is_within_bounds || run_bytes >= storage::knob!("APPLY_KB", APPLY_BYTES as u64 / 1024) as usize * 1024 {
+            if !is_within_bounds || run_bytes >= APPLY_BYTES {
                 break;
             }
             if index >= ledger.speculative() {
@@ -213,10 +213,6 @@ impl Replica {
         receipt.first <= self.log.durable().slot
             || receipt.last != self.log.end().slot
             || self.checkpoints.is_under_way()
-    }
-
-    pub fn is_ledger_behind(&self) -> bool {
-        matches!(&self.ledger, LedgerSeat::Lent(receipt) if receipt.last < self.log.end().slot)
     }
 
     /// Has the ledger's memory freed. If it is lent, that waits for its return.
