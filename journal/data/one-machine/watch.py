@@ -21,13 +21,13 @@ from pathlib import Path
 from typing import Any
 
 Ticks = dict[str, dict[int, float]]
-VMSTAT = {"pgfault": "flt", "thp_fault_alloc": "thp", "compact_stall": "cmp", "pgsteal_kswapd": "rcl", "nr_dirtied": "dirt"}
+VMSTAT = {"pgfault": "flt", "thp_fault_alloc": "thp", "compact_stall": "cmp", "pgsteal_kswapd": "rcl"}
 EVENT = re.compile(r"\s*(.+?)\s+([\d.]+):\s+block:block_\w+_(\w+): \S+ (\w+) (?:\d+ )?(?:\(.*?\) )?(\d+) \+ (\d+)")
 
 
 def counters() -> dict[str, float]:
     cpu = Path("/proc/stat").read_text().split(maxsplit=10)
-    found = {"steal": 10.0 * int(cpu[8]), "sys": 10.0 * (int(cpu[3]) + int(cpu[6]) + int(cpu[7])), "usr": 10.0 * int(cpu[1])}
+    found = {"steal": 10.0 * int(cpu[8]), "busy": 10.0 * sum(int(cpu[it]) for it in (1, 2, 3, 6, 7))}
     for name, value in map(str.split, Path("/proc/vmstat").read_text().splitlines()):
         if name in VMSTAT:
             found[VMSTAT[name]] = int(value)
@@ -82,7 +82,7 @@ def disk(trace: str, origin: float, span: range, ticks: Ticks) -> None:
                 ticks[kind + "max"][tick] = max(ticks[kind + "max"][tick], 1e3 * (at - began))
     seconds = len(span) / 10
     ticks.pop("FMB", None)
-    each = (f"{k} {len(v) / seconds:.0f}/s {sizes[k] / seconds / 1e6:.0f}MB {quantiles(v)}" for k, v in times.items())
+    each = (f"{k} {len(v) / seconds:.0f}/s {sizes[k] / seconds / 1e6:.0f}MB {quantiles(v)}" for k, v in times.items() if len(v) > 5 * seconds)
     print(f"disk busy {busy / seconds:.2f};", "; ".join(each))
 
 
@@ -114,6 +114,7 @@ def brief(report: Any) -> None:
         *(f"{name[0]}{cores.get(name, 0):.2f}" for name in ("router", "core", "ledger", "disk-log")),
         f"steal {usage['steal_s']:.1f} ref {step['refused']} ev {usage['evictions']}",
         *(f"{name[:3]} {stages[name]['mean_ms']:.2f}/{stages[name]['p99_ms']:.1f}" for name in ("ledger", "sync", "agreement", "reply")),
+        *([f"arch {it['cores']:.1f} behind {it['most_behind_s']:.1f}"] if (it := step.get("archiver")) else []),
     )
 
 
@@ -122,17 +123,17 @@ def waits(looks: list[tuple[float, dict[str, tuple[str, list[int]]]]]) -> None:
     sums: dict[str, list[float]] = defaultdict(lambda: [0.0] * 4)
     for task in first.keys() & last.keys():
         grown = [(after - before) / (last_at - first_at) for before, after in zip(first[task][1], last[task][1])]
-        if grown[0] > 5e6:
+        if grown[0] > 5e6 and re.match("router|core|clockwork|ledger|disk|encode", last[task][0]):
             sums[last[task][0]] = [a + b for a, b in zip(sums[last[task][0]], [1, *grown])]
     print("n run queue kwakes:", *(f"{k} {v[0]:.0f} {v[1] / 1e9:.2f} {v[2] / 1e9:.2f} {v[3] / 1e3:.0f};" for k, v in sums.items()))
 
 
 def slow_ticks(p99: list[float], span: range, ticks: Ticks) -> None:
-    names = [name for name, values in ticks.items() if any(values[it] for it in span)]
+    names = [name for name, values in ticks.items() if max(values[it] for it in span) >= 1]
     print("ticks", *names)
     for low, high in ((0, 9), (9, 10), (10, 13), (13, 20), (20, 1e12)):
         if chosen := [it for it in span if low <= p99[it] < high]:
-            print(f">{low} n={len(chosen)}", *(f"{statistics.fmean(ticks[n][it] for it in chosen):.3g}" for n in names))
+            print(f">{low} n={len(chosen)}", *(f"{statistics.fmean(ticks[n][it] for it in chosen):.1f}" for n in names))
     worst: list[int] = []
     for tick in sorted(span, key=lambda it: -p99[it]):
         if len(worst) < 4 and all(abs(tick - it) > 10 for it in worst):
@@ -146,8 +147,8 @@ def logs(folder: str, started: float, span: range) -> None:
         for match in re.finditer(r"^(\d{4}-\S+Z)\s+(.*)", path.read_text(), re.M):
             at = datetime.fromisoformat(match[1]).timestamp() - started
             if int(at * 10) in span:
-                said[re.sub(r"[\d.]+", "", match[2])[:70]].append(f"{at:.1f}")
-    for line, times in list(said.items())[:5]:
+                said[re.sub(r"[\d.]+", "", re.sub(r"^\w+ (node\S+ )?", "", match[2]))[:22]].append(f"{at:.1f}")
+    for line, times in list(said.items())[:4]:
         print(line, *times[:6])
 
 
