@@ -46,3 +46,12 @@ pub use store::{Store, conversion};
 
 /// The version of the on-disk formats that this program reads and writes.
 pub const FORMAT: u32 = 14;
+
+/// Trial only.
+#[macro_export]
+macro_rules! knob {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *IT
+    }};
+}

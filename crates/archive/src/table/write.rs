@@ -28,7 +28,7 @@ use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 const MOST_THREADS: usize = 8;
 
 static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let count = available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+    let count = available_parallelism().map_or(1, NonZero::get).min(std::env::var("ENCODERS").map_or(MOST_THREADS, |it| it.parse().unwrap()));
     let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "encode".into());
     threads.build().expect("a few threads can be started")
 });

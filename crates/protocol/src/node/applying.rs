@@ -77,7 +77,7 @@ impl Node {
     /// In a burst the ledger has no time to spare, so it leaves with the next entries at once, and not at the end of the
     /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
     fn lend_again(&mut self) {
-        if !self.is_calm() {
+        if !self.is_calm() || storage::knob!("RELEND", 1) == 0 {
             return;
         }
         self.tend_ledger();

@@ -188,7 +188,7 @@ impl Replica {
                         && bytes as u64 <= cx.config.tuning.speculation_bytes
                 }
             };
-            if !is_within_bounds || run_bytes >= APPLY_BYTES {
+            if !is_within_bounds || run_bytes >= storage::knob!("APPLY_KB", APPLY_BYTES as u64 / 1024) as usize * 1024 {
                 break;
             }
             if index >= ledger.speculative() {
