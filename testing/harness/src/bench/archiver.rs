@@ -75,6 +75,7 @@ impl Archiver {
         let archive = Archive::at(Place::at(&folder.0.path().to_string_lossy())?);
         let mut command = spawner::command(binary);
         command.arg("archive").arg("--cluster").arg(cluster.file()).env_remove(config::IDENTITY_VARIABLE);
+        command.envs(std::env::var("ARCHIVER_TUNABLES").map(|it| ("GLIBC_TUNABLES", it)));
         let log = File::create(cluster.log_file(crate::Process::Archiver))?;
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(log);
         let mut archiver = Self { process: spawner::spawn(command)?, watcher: None, _folder: folder };
