@@ -118,6 +118,7 @@ impl FileDisk {
         Ok(OpenFile {
             file,
             is_log: name == LOG && access != Access::Unpaced,
+            paces_reads: false.into(),
             is_paced: access != Access::Unpaced,
             faults: self.faults(),
             activity: self.activity(),
@@ -206,6 +207,7 @@ pub struct OpenFile {
     file: File,
     is_log: bool,
     is_paced: bool,
+    paces_reads: std::sync::atomic::AtomicBool,
     activity: Activity,
     faults: DiskFaults,
     io_priority: Arc<IoPriority>,
@@ -217,6 +219,9 @@ impl DiskFile for OpenFile {
     }
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
+        if self.paces_reads.load(std::sync::atomic::Ordering::Relaxed) {
+            self.io_priority.give_way(buffer.len());
+        }
         let (path, length) = (PathOf(&self.file), buffer.len());
         let details = format_args!("{path} {offset} {length}");
         call(&self.activity, "disk-read", details, || self.file.read_exact_at(buffer, offset))
@@ -257,6 +262,10 @@ impl DiskFile for OpenFile {
     }
 
     fn drop_cached_pages(&self) -> io::Result<()> {
+        if crate::knob!("SCRUB", 1) > 0 {
+            rustix::fs::fadvise(&self.file, 0, None, Advice::Random)?;
+        }
+        self.paces_reads.store(crate::knob!("SCRUB", 1) == 2, std::sync::atomic::Ordering::Relaxed);
         Ok(rustix::fs::fadvise(&self.file, 0, None, Advice::DontNeed)?)
     }
 }
