@@ -16,7 +16,7 @@
 | `test_what_may_have_landed_is_unknown…` | It has not failed. It sent a payment straight after SIGSTOP, which reaches a process's threads only once one of them has run. | It waits until all threads have stopped. |
 | The two scripts of `_pledged.py` | Each needs an answer whose record is not yet committed, and had eight tries for that. A trace of the disk's calls showed that over half of the tries miss, as the answer waits for a second batch. That is so even on a quiet machine with slots of 50 ms, and why is not known. It may cost some real answers a second sync. | They have 60 tries for that state, which come before the fault and the verdict. |
 | The tests of `migrate` | The product was wrong. If another local cluster held one of the old ports, a new voter could get a node's port, and the command refused its own file: 5 times in 1,505 runs. | The cluster's own ports are left out of the draw. |
-| `splits/rebuild_during_a_split_asks_for_a_risk.py` | It judged a second rebuild straight after one that had succeeded. That met a recruit which was loading its copy, and said to run it again. | After a success, and for that message alone, it does as the message says. |
+| `splits/rebuild_during_a_split_asks_for_a_risk.py` | It judged a second rebuild straight after one that had succeeded. That met a replica which was reading or erasing its folder, and said to run it again. For a dropped recruit that erases its folder, "still reading its disk" misleads. | After a success, and for that message alone, it does as the message says. |
 
 ## Killing a replica whose peer has just been evicted
 

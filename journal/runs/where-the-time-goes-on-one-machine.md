@@ -1,7 +1,7 @@
 # Where does the time go on one machine, at full size?
 
 **Answer.** Of a typical request's 5.3 ms, 2.5 are the send window and the slot, and no other stage takes over 0.6. The slowest 1% are not made by the ledger or the packets, but by three things around the disk: the host's spells in the first minute,
-two stalls that are most likely the kernel's writeback, and checkpoints. **The target is not met.** In ten minutes, 46 of 60 spans of 10 s were under 10 ms, p99 was 17.0 ms, and the servers took 9.8 cores. Measured on 2027-01-10.
+two stalls that are most likely the kernel's writeback, and checkpoints. **The target is not met.** In ten minutes, 46 of 60 spans of 10 s were under 10 ms, p99 was 17.0 ms, and the servers took 9.8 cores. [A repeat](#ten-minutes-again-after-sync) held 58 spans, at a p99 of 8.5. Measured on 2027-01-10.
 
 [The same on separate machines](where-the-time-goes.md) has its own entry. Here every run had a virtual AMD EPYC with 32 cores and one virtio disk to itself, on a shared host.
 [watch.py](../data/one-machine/watch.py) runs the benchmark, samples the kernel's counters, traces every request to the disk, and lines both up with the latency of each *tick* of 100 ms.
@@ -77,7 +77,7 @@ With checkpoints held to 16 MiB/s those spans had 12 and 14 ms, in one run of 70
 
 **The lone stalls are most likely the guest kernel's writeback of other files.** At 397.1 and 458.6 s a tick had a p99 of 79 and 95 ms, and 182 and 167 MB of other writes, in place of 20.
 They are 12 times 5.12 s apart, which is the period of the kernel's flusher. The earlier run's stalls at 418.6, 428.8, 439.1 and 521.0 s lie on such a grid too. These machines keep dirty pages for 600 s,
-and the compiler had ended about 600 s before the last gust. The trace does not name the files, and **no run has been repeated after `sync`**, which the method now asks for.
+and the compiler had ended about 600 s before the last gust. The trace does not name the files, but [the repeat after `sync`](#ten-minutes-again-after-sync), which the method now asks for, had no such stall.
 The logs' writes took at most 3 ms in the device then, so where they waited is not shown.
 
 **A checkpoint costs about 1 ms at p99, and up to 3.** After the first minute, the spans with one had 8.2 to 11.7 ms. All but three of the others had 7.9 to 9.5.
@@ -144,6 +144,22 @@ These are of 16945ee0, before the changes, with 20 million accounts for 10 s. [T
 | Around the killing of a replica set | 6.0, 6.0, 5.5 | 28.4, 46.7, 27.1 | |
 
 Offered 9 million a second, it answered 6.8 to 7.0 million, and was not back to normal 3 s afterward. With three replicas the sync had the longest tail, as six logs share the disk.
+
+## Ten minutes again, after `sync`
+
+This single run of 770b7652 had the same command without `--trace`, on another host. The build was synced first. Nothing was refused or unknown, nobody was evicted, and 87 million answers were checked. Release 0.4 did not run beside it.
+
+| | p50 in ms | p99 | p99.9 | Slowest | Spans under 10 ms | Servers' cores | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The floor, for 8 s just before | 4.08 | 6.7 | 8.4 | | | 5.1 | 0.2 s |
+| **This run** | 5.1 | 8.5 | 11.3 | 39.5 | 58, and one at 10.0 | 9.4 | 5.7 s |
+
+    8.7 8.7 8.3 9.0c 13.2c 8.5 8.9 8.3 7.9 8.2 8.2c 10.0c 8.0 8.1 8.3 8.8 8.0 8.1 9.2c 8.4c
+    8.2 8.5 8.1 7.9 8.0 8.6c 8.5c 7.8 8.7 7.8 8.1 7.8 7.8c 8.5c 7.8 8.1 7.8 7.7 7.8 8.0
+    8.9c 7.9c 7.7 8.0 7.8 7.7 7.8 8.8c 8.5c 7.9 8.0 8.0 7.8 7.8 8.6c 8.7c 7.8 7.8 8.0 7.8
+
+The lone stalls were gone, and the sync's p99 fell from 9.2 ms to 1.5. One run cannot say how much of that is `sync`, and how much the quieter host. Both spans that missed had a checkpoint.
+The worse one is again at 45 to 50 s, around the end of the first checkpoint, when the slow ticks had about 24 cores busy in place of 20. So that checkpoint, and the cores, are what is left of the target for the usual traffic.
 
 ## What stands in the way
 

@@ -25,7 +25,7 @@ for name in c.voters:
 for name in c.voters + c.nodes + c.spares:
     c.start(name)
 is_rebuilt = until(lambda: c.cli("recover", "rebuild-configuration").returncode == 0, 10)
-# A rebuild lets the recruits go on, and a second one rightly asks to be run again while one of them loads its copy.
+# A second rebuild rightly asks to be run again while a recruit reads or erases its folder.
 run, end = c.cli("recover", "rebuild-configuration"), time.time() + 10
 while is_rebuilt and "still reading its disk" in run.stderr and time.time() < end:
     run = c.cli("recover", "rebuild-configuration")
