@@ -31,7 +31,8 @@
 ## The simulator's tail
 
 Its stage took 717 s for 12,900 s of CPU on 32 cores. Three tests of over 300 s on one thread began only after all 525 scenarios. We guessed that starting them first, and the two campaigns last, would end the tail. By itself that gained nothing: the next run took 758 s, as `feeding_what_is_not_committed_is_caught` alone needs 640 s of CPU, and the next longest test ended after 461 s.
-That test now tries the same seeds eight at a time, and took 248 s alone. The whole stage has not been timed since. Only its 498th seed of 600 shows the planted bug, so a change in the draws may lose it. It needs a scripted scenario.
+That test now tries the same seeds eight at a time, and took 248 s alone. The whole stage has not been timed since. Only its 498th seed of 600 shows the planted bug, so a change in the draws could lose it. The scenario `feed-takes-only-what-is-committed` has replaced it, in 25 s of CPU.
+Our first script evicted the replica, and never showed the bug: a feed sets another history's blocks aside at its next write, long before a readmission. The replica must stay a member, and serve again within the eight slots between two writes. 40 seeds caught the bug after 2 to 41 such rounds, and the script has 150.
 We left the order of the tests on real processes alone, as another order puts other clusters side by side.
 | The scenario `backlog-outlives-its-log` | It is no real process, but a change that shifted the runs made it miss its planted bug, as 8 of 30 seeds did. The replica had kept no backlog. The likely cause is a checkpoint between the witness's silence and its retirement. | Traffic rests until the witness is retired. All of 20 seeds then catch the bug. |
 

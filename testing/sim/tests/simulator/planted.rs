@@ -2,8 +2,6 @@
 //!
 //! The seeds run until one fails a check that the rule stands behind. The same seed must pass without the bug.
 
-use std::thread;
-
 use clockwork_sim::{Check, Profile, Run, Trace};
 use types::planted::{Bug, plant};
 
@@ -196,25 +194,6 @@ fn rule_14_placing_a_command_before_its_arrival_is_caught() {
 #[test]
 fn rule_14_answering_before_the_skew_bound_has_passed_is_caught() {
     demand_caught(Bug::ReleaseEarly, Profile::Calm, &[Check::History]);
-}
-
-#[test]
-#[expect(clippy::disallowed_methods, reason = "each run stays on one thread")]
-fn feeding_what_is_not_committed_is_caught() {
-    // It takes hundreds of seeds, so eight at a time look for the first that shows it.
-    let (bug, checks, runs) = (Bug::FeedAhead, &[Check::Feed], Vec::from_iter(runs_with_a_feed()));
-    let shows_it = |run: &Run| {
-        plant(Some(bug));
-        run.run(Trace::Off).failure.is_some_and(|failure| checks.contains(&failure.check))
-    };
-    let first = runs.chunks(8).find_map(|batch| {
-        thread::scope(|scope| {
-            let threads =
-                Vec::from_iter(batch.iter().map(|run| scope.spawn(|| shows_it(run).then_some(*run))));
-            threads.into_iter().find_map(|thread| thread.join().unwrap())
-        })
-    });
-    demand_caught_among(first.into_iter(), bug, checks);
 }
 
 #[test]
