@@ -9,7 +9,7 @@ from api_promises import API_CHECKS
 from debtor import Debtor
 from purchase_promises import PURCHASE_CHECKS
 from record import *
-from upkeep_promises import UPKEEP_CHECKS
+from upkeep_promises import UPKEEP_CHECKS, changing
 
 # The probe and the load tool each tie their own clock to Unix time.
 CLOCK_ERROR = 2 * MILLISECOND
@@ -141,17 +141,30 @@ def gaps_in_ledger_time(record, shard):
     for (before, sent), (after, _) in pairwise(answers):
         # A recorder can read an answer late, so only the sending shows that the shard still served.
         last_sent = max(last_sent, sent)
-        starts = [each.start for each in downtimes if last_sent < each.end and each.start < after] if after - before >= OUTAGE else []
-        if starts:
+        if after - before >= OUTAGE and any(last_sent < each.end and each.start < after for each in downtimes):
             if gap:
                 yield start, last_sent, gap
-            # A survivor serves on for some seconds after the others have gone.
-            start, gap, served = last_sent, gap + after - min(last_sent, *starts), served if gap else 0
+            start, gap, served = last_sent, gap + after - last_sent, served if gap else 0
         elif after - before < OUTAGE:
             served += after - before
         if gap and (served > gap // 2 or after == answers[-1][0]):
             yield start, after, gap
             gap = 0
+
+
+def ledger_time_is_true(record):
+    """The feed dates each change. A restored cluster, whose record names no shards, may begin behind."""
+    if not record.shards or not record.readings:
+        return
+    sent, firsts = first_sendings(record), changing(record)
+    lead = record.ledger_lead + max((fault.skew for fault in record.clock_faults), default=0)
+    gaps = {shard: list(gaps_in_ledger_time(record, shard)) for shard in {each.shard() for each in firsts.values()}}
+    for change in record.readings[0].changes:
+        if attempt := firsts.get(change.position):
+            asked = sent[identity(attempt)].sent
+            behind = max((gap for start, end, gap in gaps[attempt.shard()] if start <= asked <= end), default=0)
+            if not asked - LEDGER_LAG - behind <= change.time <= attempt.answered + lead:
+                yield f"{change} is {(change.time - asked) / SECOND:+.3f} s from its request"
 
 
 def one_order_explains_every_answer(record):
@@ -278,6 +291,7 @@ CHECKS = [
     order_follows_real_time,
     positions_tell_the_shard,
     trouble_stays_in_its_shard,
+    ledger_time_is_true,
     one_order_explains_every_answer,
     no_balance_is_below_its_limit,
     refusals_have_their_reasons,

@@ -113,7 +113,7 @@ def forgeries(record):
 
 def unnoticed(record):
     """Yields a complaint for each forgery that passes, and for each check that has none."""
-    untried = set(check.CHECKS) - {*API_CHECKS, *UPKEEP_CHECKS, *PURCHASE_CHECKS, check.restored_clusters_keep_every_promise}
+    untried = set(check.CHECKS) - {*API_CHECKS, *UPKEEP_CHECKS, *PURCHASE_CHECKS, check.restored_clusters_keep_every_promise, check.ledger_time_is_true}
     for planted, objector, forged in forgeries(record):
         untried.discard(objector)
         if not any(objector(forged)):

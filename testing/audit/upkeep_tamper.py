@@ -29,6 +29,8 @@ def feed_forgeries(record):
             changes=[each._replace(time=each.time + SECOND * (each.account == 1)) for each in whole.changes])),
         ("time running ahead", upkeep.ledger_time_is_not_ahead, whole._replace(
             changes=[each._replace(time=each.time + MOST_LEAD + SECOND) for each in whole.changes])),
+        *((f"a time that is {seconds} s off", check.ledger_time_is_true, whole._replace(
+            changes=[each._replace(time=each.time + seconds * SECOND) for each in whole.changes])) for seconds in (1, -6)),
         ("an early end", equals, whole._replace(changes=[each for each in whole.changes if each.position < last])),
         ("a change that was never committed", equals, whole._replace(
             changes=[*whole.changes, whole.changes[-1]._replace(kind=CREDIT, position=(2**60, 0))])),
@@ -100,7 +102,7 @@ def other_forgeries(record):
 
 
 def unnoticed(record):
-    untried = {*upkeep.UPKEEP_CHECKS, check.restored_clusters_keep_every_promise}
+    untried = {*upkeep.UPKEEP_CHECKS, check.restored_clusters_keep_every_promise, check.ledger_time_is_true}
     for forgeries in (feed_forgeries, restore_forgeries, other_forgeries):
         for planted, objector, forged in forgeries(record):
             untried.discard(objector)
