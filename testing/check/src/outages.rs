@@ -1,7 +1,8 @@
 //! How far outages may have left ledger time behind.
 //!
 //! After an outage that half of a shard's machines shared, its ledger waits before it believes the time that has passed. A history
-//! shows an outage as a time in which a shard decided nothing although a request was waiting.
+//! shows an outage as a time in which a shard decided nothing although a request was waiting. Only whoever made the faults knows
+//! whether it was shared.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,10 +30,13 @@ struct Lag {
 }
 
 impl Outages {
-    /// Those that these histories show.
-    pub fn of(histories: &[&[Record]]) -> Self {
+    /// Those that these histories show, and that include one of the moments at which half of a shard's machines were away.
+    pub fn of(histories: &[&[Record]], half_away_at_ns: &[u64]) -> Self {
         let (mut lags, mut last) = ([Lag::default(); 8], 0);
-        for (from_ns, end_ns) in silences_in(histories) {
+        let is_shared = |&(from_ns, end_ns): &(u64, u64)| {
+            half_away_at_ns.iter().any(|at| (from_ns..end_ns + TICK_NS).contains(at))
+        };
+        for (from_ns, end_ns) in silences_in(histories).into_iter().filter(is_shared) {
             last += usize::from(
                 from_ns > lags[last].until_ns && lags[last].until_ns > 0 && last + 1 < lags.len(),
             );
@@ -84,17 +88,22 @@ mod tests {
     use crate::Outcome;
 
     #[test]
-    fn only_a_long_silence_in_which_somebody_waited_is_an_outage() {
-        let lag = |answers: &[(u64, u8)]| {
+    fn only_a_long_and_shared_silence_in_which_somebody_waited_is_an_outage() {
+        let lag_if_away_at = |seconds: &[u64], answers: &[(u64, u8)]| {
             let record = |&(second, outcome): &(u64, u8)| {
                 let at = second * 1_000_000_000;
                 Record { sent_ns: at, answered_ns: at, outcome: Outcome(outcome), ..Record::default() }
             };
-            let outages = Outages::of(&[&Vec::from_iter(answers.iter().map(record))]);
+            let away_at_ns = Vec::from_iter(seconds.iter().map(|it| it * 1_000_000_000));
+            let outages = Outages::of(&[&Vec::from_iter(answers.iter().map(record))], &away_at_ns);
             [0, 10, 26, 28]
                 .map(|second| outages.lag(second * 1_000_000_000, second * 1_000_000_000).as_secs())
         };
-        assert_eq!(lag(&[(1, 1), (3, 0), (9, 1), (12, 64), (15, 1)]), [0, 14, 14, 0]);
+        let (lag, two_silences) =
+            (|answers| lag_if_away_at(&[3, 12], answers), [(1, 1), (3, 0), (9, 1), (12, 64), (15, 1)]);
+        assert_eq!(lag(&two_silences), [0, 14, 14, 0]);
+        assert_eq!(lag_if_away_at(&[3], &two_silences), [0, 8, 0, 0]);
+        assert_eq!(lag_if_away_at(&[0, 16], &two_silences), [0; 4]);
         assert_eq!([lag(&[(1, 1), (9, 1)]), lag(&[(1, 1), (2, 0), (4, 1)])], [[0; 4]; 2]);
     }
 }

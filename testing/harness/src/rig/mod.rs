@@ -81,6 +81,8 @@ pub struct Harness {
     /// Alarms whose text has one of these are part of the scenario.
     expected_alarms: Vec<&'static str>,
     clock_errors: ClockErrors,
+    /// When a process came back while half of some shard's machines were away. Only such an outage may delay holds.
+    half_away_at_ns: Vec<u64>,
     check: Option<check::Report>,
     second_opinion: Option<check::SecondOpinion>,
 }
@@ -121,6 +123,7 @@ impl Harness {
             timeline: Timeline::default(),
             expected_alarms: Vec::new(),
             clock_errors: ClockErrors::default(),
+            half_away_at_ns: Vec::new(),
             check: None,
             second_opinion: None,
         }

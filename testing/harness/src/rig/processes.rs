@@ -190,6 +190,7 @@ impl Harness {
     pub(super) fn start_process_from(&mut self, process: Process, file: &Path) -> Result<()> {
         self.reap();
         if self.local.pid(process).is_none() {
+            self.note_return();
             let log_start = self.local.log(process).len();
             for process in self.local.with_neighbours(process) {
                 self.lives.insert(process, Life { log_start, ..Life::default() });
@@ -206,9 +207,23 @@ impl Harness {
         if is_frozen {
             self.local.pause(process)
         } else {
+            self.note_return();
             self.local.unpause(process)
         }
         self.local.with_neighbours(process).into_iter().for_each(|it| self.life(it).is_frozen = is_frozen);
+    }
+
+    /// A process is about to come back, which may end an outage.
+    fn note_return(&mut self) {
+        let grid = self.cluster().grid;
+        let is_half_away = |shard| {
+            let nodes = (grid.home_nodes(shard) | grid.spares_of(shard)).iter().map(Process::Node);
+            let machines = Vec::from_iter(nodes.chain(self.local.voters()));
+            2 * machines.iter().filter(|&&it| !self.is_awake(it)).count() >= machines.len()
+        };
+        if grid.first_shards().any(is_half_away) {
+            self.half_away_at_ns.push(super::clock_errors::unix_nanos());
+        }
     }
 
     pub(super) fn process(&self, target: impl Target) -> Process {
@@ -230,7 +245,7 @@ impl Harness {
 
     pub(super) fn is_awake(&self, process: impl Into<Process>) -> bool {
         let process = process.into();
-        self.local.pid(process).is_some() && !self.lives[&process].is_frozen
+        self.local.pid(process).is_some() && !self.lives.get(&process).is_some_and(|it| it.is_frozen)
     }
 
     /// What the process has logged since it was last started.

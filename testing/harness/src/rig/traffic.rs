@@ -199,7 +199,7 @@ impl Harness {
         let files = self.history_files()?;
         let histories: Vec<_> = files.iter().map(HistoryFile::records).collect();
 
-        let outages = check::Outages::of(&histories);
+        let outages = check::Outages::of(&histories, &self.half_away_at_ns);
         let terms = Terms { retry_window: self.retry_window(), outages, ..self.workload.accounts.terms() };
 
         let skew_bound = Duration::from_micros(self.cluster().tuning.skew_bound_micros.into());
