@@ -1,7 +1,7 @@
 # Are the changed tests as strict as before?
 
 2027-01-09, at 9353d33e. A reader who wrote none of the changes compared each with its earlier form. **None demands less about money or data. One lost a demand, and one lost a stage.**
-The scenarios, the models and the Rust tests were only read. The scripts marked "run" held. [An earlier list](../bugs/weakened-tests.md) has the older reviews.
+The scenarios, the models and the Rust tests were only read. The scripts marked "run" held. [An earlier list](../bugs/weakened-tests.md) has the older reviews, and [the last section](#from-release-04-to-ffc15ef6) the newest.
 
 ## Since 15e03a38
 
@@ -57,3 +57,42 @@ Three independent testers read the later changes. They ran the scripts, and only
 | The scripts of dismissals and of the migrated card key | As strict or stricter. The model of `clear` never sends the new `KeepForAll`. |
 | The tests of the edge's flood, the voters' receipts, hung archivers and `rejoin-doubles-the-backlog` | As strict or stricter. The model of changes never explores the consent that waits for every member. |
 | The simulated operator who gives up folders | As strict, by another reader. Those runs no longer have a consent that is given while a sound member restarts. |
+
+## From release 0.4 to ffc15ef6
+
+2027-01-10. A reader who wrote none of the changes went through what lost lines since 68c2bb2c. **Four checks had become weaker than the two changed promises allow, and are strict again. One of them now fails.**
+
+**What was read.** The whole diffs of the simulator's checker, its random scenarios and its changed scenarios, of the chaos scenarios, and of the regression scripts, moved ones included. In `testing/check` and the audit, every file that lost a line, but for a lock file.
+Also the simulator's `clocks.rs`, `operator.rs`, `nemesis.rs`, `upgrades.rs`, `run.rs` and `campaign.rs`. `excuses.rs` is unchanged.
+
+| What was weaker | Now | Result |
+| --- | --- | --- |
+| The audit dated an outage from when the machines went, even if a survivor served on. | It counts from the shard's last answer. | **`clocks_of_a_survivor_need_a_second_2x1` failed**, as told below. `swap_answered_late_3x1` passed. |
+| The audit had held each answer's slot to 250 ms of the true time. Since slots tell no date, the feed could be 5 s ahead, and behind by any amount, unless a hold showed it. | `ledger_time_is_true` holds each change in the feed to that lead, and to the promised lag. It has two forgeries. | Four scenarios with a feed passed, two of them with wrong clocks. The 250 ms of lag do not come back, as a short shared outage may now cause more. |
+| The chaos runs excused late holds after any silence of 4 s. | Half of a shard's machines must have been killed or frozen in it. | Five scenarios passed. So did two temporary ones, with all processes or only the replicas down for 12 s. |
+| `going_back_loses_an_approved_payment.py`, `one_request_makes_old_and_new_replicas_disagree.py` and `refused_payment_is_debited_by_an_upgrade.py` moved from 0.2 to 0.4, which decides their odd request as this release does. | Each also sends a transfer, which 0.4 calls invalid. | All three held. No bug was planted. |
+
+**The failure.** It came in that scenario's only run, on a host with a load of about 50. The shard was silent for 5.05 s. Ledger time was then 5.26 s behind for 2.63 s of serving, and half of the silence is 2.53 s.
+Before the silence, the survivor had served for 4.8 s on its last reading of the voters' clocks, and the feed shows ledger time falling behind by 0.23 s meanwhile. By reading, that is because such a reading is carried forward by `AwakeClock`, which counts two slots of any stall.
+The ledger adds that lag to the gap, so holds wait longer by half of it. The promise holds if an outage's length is the time for which the machines were away, which was 9.8 s. The guarantee can be read either way.
+
+**The old scenarios were run too.** We played the old steps of 61 changed or deleted scenarios on today's simulator, with four seeds and without their planted bugs. 52 passed, among them every one whose stage was changed to take out luck.
+
+| Of the nine that failed | Why |
+| --- | --- |
+| Five expect a shard to stall or refuse for a wall clock. | It now serves, by the second changed promise. They still run on version 16. |
+| `rule-5-voters-clock-from-before-a-suspension` finds ledger time 70 s behind. | Half of the machines were suspended, so the first changed promise allows it. Without `forbid lag` it passes on version 17, but the suite runs it only on version 16. |
+| Three of the six `-before-finalizing` scenarios | They needed version 15, which no longer serves. One awaits an alarm that only it raised. The other two have successors with the same planted bugs at lower rates. |
+
+**What stays looser than before.**
+
+- Four scripts demanded `resolved` for a dismissed row after its card was linked or the key had changed. The row is now listed once more and moves no money, and they or their successors demand just that. The changelog says so, though not among its two promises. So it does for `time` falling between shards in the feed.
+- Five expected failures now pass with another expectation: `refused_dismissal_binds_the_other_shards.py`, `dismissal_under_an_old_card_id_misses_an_edges_link.py`, `expired_resolution_of_0_3_binds_only_clear.py`, `row_overtakes_the_dismissals_of_a_restored_0_3.py` and `early_partial_reversal_is_lost_across_finalizing.py`. Each takes a refusal or a listing where it had asked for the ideal answer.
+- The chaos runs' excuse still covers every shard, and lasts 5 s longer than half of the outage.
+- `split_loses_a_replica_of_each_half` injects its fault again if it has killed both of the parent's members.
+- The planted bug `FloodSilentWitness` went with its code, and its scenario catches `UnpacedWitnesses`. The simulator's allowances for transfers touch no older kind of request.
+
+One later change was read and not run: `feed-takes-only-what-is-committed` (b9ed1d23) demands the same check as the search that it replaces, and of every seed.
+
+**What was not read.** Of the 23 deleted scripts, we read only the descriptions. 22 are about clearing, and we compared them with the names of the tests in `test_versions_of_rows.py`, not with their code. The other needed nodes of 0.3.
+We did not read the new scenarios and scripts, the checks of transfers in the audit, the fixtures, the rest of the simulator's world and its script player, the models, the fuzz targets, the crates' own tests or the end-to-end tests.
