@@ -5,7 +5,7 @@
 
 | Limit | Finding |
 | --- | --- |
-| A router's key can blame an honest holder. | It is open, and its proof stands: replicas get the same bytes from an honest router. |
+| A router's key can blame an honest holder. | It is open. Replicas get the same bytes from an honest router, but [a later check](../bugs/routers-key-gets-holders-refused.md#the-proof-was-checked-on-2027-01-10) found that this does not rule out a fix. |
 | A gateway can debit any account, and take three quarters of a router's connections. | Its role allows the first, and the second locks nobody out. |
 | A gateway can fill the memory for holds for 49 days. | The promise is `ledger_full` with a reserve for holders with few, and its script holds. A quota for each holder would be a new feature. |
 | IDs that are crowded into one millisecond slow a shard. | With the default `id_memory` and 30 million such IDs, each further one took the ledger about 1.6 µs, against 0.2 µs for spread ones. That was one run of the ledger alone, on a busy machine. A full queue of them would take about 0.6 s, within a client's deadline. **By extrapolation it passes that deadline from about 4 GiB on.** That was not staged, but [its cause is fixed](../bugs/crowded-ids-slow-a-shard.md). |
