@@ -47,6 +47,11 @@ Only the last was built. The others are reasoned.
 
 The design credits its fault model to Dinis, Druschel and Rodrigues (NDSS 2023), and V2 answers the unstable quorums of Michael et al. I did not open either paper.
 
+## An example
+
+Any two quorums share a voter that remembers. Say that `arbiter0` and `arbiter1` accept an eviction while `arbiter2` is away, and `arbiter0` then goes back to yesterday's disk.
+It and `arbiter2` are a majority that knows nothing of the eviction, but only one of them is named. So a quorum takes all three, and `arbiter1` remembers.
+
 ## What building it changed
 
 The design had a model of its own, which did not cover progress or the first record. The last row here was seen in a test, and the others are reasoned.

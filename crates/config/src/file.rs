@@ -170,24 +170,25 @@ keys! {
         longest_send_window_micros: u64 = 4_000,
     }
     [testing] {
-        /// The most commands between two checkpoints. By default a quarter of the log.
+        /// The most commands between two checkpoints. By default a quarter of the log, and at most half. It is fixed once the cluster has begun.
         checkpoint_every: Option<Size> = None,
         /// This many frames lost in a row on a link are ordinary. More are counted as a breach.
         loss_bound: u32 = Tuning::default().loss_bound,
         /// The most requests that a sequencer keeps unanswered. Beyond it, gateways are told `overloaded`.
         sequencer_bytes: Size = Size(Tuning::default().sequencer_bytes),
         /// A router sends small batches to about this many shards in a slot. With more shards they take turns.
+        /// At the default of 16, each process fits it to its cores.
         shards_per_slot: u16 = Tuning::default().shards_per_slot,
         /// The size of one file of a checkpoint.
         part_bytes: Size = Size(Tuning::default().part_bytes.into()),
-        /// How fast files are read again in search of corruption.
+        /// How fast checkpoints are read again in search of corruption. The feed's files have the same pace.
         scrub_bytes_per_s: Size = Size(Tuning::default().scrub_bytes_per_s),
         /// The key for one node's frames to another is replaced after this much, or after an hour.
         frame_key_bytes: Size = Size(16 * bytesize::GIB),
-        /// Whether a node takes all of `id_memory` as it starts, instead of as IDs come. In a virtual machine, taking
-        /// memory under load delays answers.
+        /// Whether a node takes all of `id_memory` as it starts, instead of as IDs come. That takes a second or two for
+        /// each GiB, but in a virtual machine, taking memory under load delays answers.
         touch_id_memory: bool = true,
-        /// Threads that talk to gateways. By default chosen from the number of cores.
+        /// The most threads that talk to gateways. By default chosen from the number of cores.
         router_threads: Option<usize> = None,
         // This lets tests inject faults into the very program that is deployed. It is off because it also allows
         // settings that can lose acknowledged answers. There is no figure, as the gain is not one of speed. Turn it on

@@ -2,6 +2,17 @@
 //!
 //! It goes to the shard of the exception's account, which checks it, moves the money and keeps the choice together, or does nothing.
 //! From then on that shard answers the event `resolved`, whoever sends it. An archive only brings records, as for a [late](Late) request.
+//!
+//! On the wire the modes are numbered from 0, in the order of [`ResolvingMode`]. The last two need version 17. The event is `amount
+//! i64 | the event's payload`. The note's digest is its XXH3-64 with the lowest bit set, and the card's is the high half of the
+//! unknown card's ID with that bit set. Each is 0 if there is none.
+//!
+//! A command that moves money has the answer of that event or posting. Any other answer has the choice that stands as its payload,
+//! if one does. Its outcome is then `ok`, or `already_resolved` if that is another choice. `already_posted` declines a choice whose
+//! step has that very event, and `posted_otherwise` one for an event whose conflict is not known.
+//!
+//! After [`ResolvingMode::KeepForAll`] the event is an `id_conflict` on every account of the shard. That mode leaves nothing in the
+//! feed. The one byte that answers [`ResolvingMode::AskIfBound`] is 1 if the shard has been given the choices.
 
 use crate::{
     AccountId, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Instruction, Kind, Late,

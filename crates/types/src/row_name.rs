@@ -6,6 +6,13 @@
 //!
 //! Such a row also brings its *former digest*, which is the one that it has under the rules before those. So a row that those have
 //! posted, or that a person has resolved under them, is still known.
+//!
+//! The digest of a row that is named by its file is `32 bits for its file | 24 ones | its place among its hold's rows, in 8 bits`.
+//! A row with a reference has `the highest 24 bits of that one's digest | 8 bits for the rest | 23 ones and a zero | 8 more bits
+//! for the rest`.
+//!
+//! From version 16 on, the payload goes on with the former digest, a `u64`. If the row is not final, that is `39 bits for its
+//! file's rows of that hold and amount | 1 if the file has a final one too | which of them it is, in 24 bits`.
 
 use crate::{AccountId, Event, EventClass, Fact, Part, Request, RequestId, Step};
 

@@ -1,4 +1,20 @@
 //! One record of a history, laid out as in the file.
+//!
+//! `docs/reference/load.md` has the layout for the first four kinds. The others use the spare bytes. The trace record's last three
+//! are a `u24` with its top bit set, and below that the *detail*: a lifetime in milliseconds, the second at which a capped day
+//! starts, or, in a request that names a hold, by how many milliseconds the hold is older (all ones if it names none). The hold's
+//! ID is then the request's with that time, and with zeros in its lowest 16 bits. The history record's last four bytes are a `u32`
+//! that stops at its greatest value:
+//!
+//! | Answer to | That number |
+//! | --- | --- |
+//! | A summary; a statement | How far apart the posted and the available balance are; all that is held. |
+//! | A full summary; a full statement | The arrears; the pending refunds. |
+//! | A posting or a forced hold | What went to arrears, plus what came off the hold. |
+//! | Anything else | The amount that it names. |
+//!
+//! The load tool leaves the top four bits of `phase` zero. They are 16 if the request named euros, 32 for dollars, 64 for a blocked
+//! card, and 128 if it was late.
 
 use std::fmt;
 
@@ -57,7 +73,7 @@ pub struct Record {
     /// Why it was sent: [`Record::LOAD`], [`Record::SETTLING`], [`Record::FINAL_READ`] or [`Record::FIRST_READ`]. The
     /// top four bits say what else it carried, and are the constants from [`Record::IN_EUROS`] on.
     pub phase: u8,
-    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless docs/reference/load.md gives another.
+    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless the table above gives another.
     pub moved: u32,
 }
 

@@ -33,7 +33,7 @@ pub struct Exchange {
     pub position: Position,
     /// Zero unless it was decided.
     pub balance: i64,
-    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless docs/reference/load.md gives another.
+    /// One figure of the answer's payload, up to 2^32-1: the amount that it names, unless `check/src/record.rs` gives another.
     pub moved: u32,
     /// Who answered. It means nothing unless the request was decided.
     pub node: NodeId,
