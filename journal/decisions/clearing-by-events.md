@@ -125,3 +125,18 @@ and the zeros of a reference), the test of each failed.
 
 Once, by hand, the last release took five purchases and a refund over ISO 8583, and cleared one. After `migrate`, all six rows became exceptions. `resolve --earlier` posted the two that were open, dismissed the three that had been posted,
 and left the one whose completion had been reversed. After `--new` for that, the balance was the network's.
+
+## What no ledger can see
+
+Each of [the guide's assumptions](../../docs/operating/clearing.md#assumptions) is needed. If one fails, the ledger gets the very input that a sound history would give it.
+
+| We assume that | The sound history |
+| --- | --- |
+| A payment has one life-cycle ID and one account. | A second purchase, or an offline sale. |
+| A presentment has one step or one reference in all its versions. | A second shipment. |
+| No stray text has run into a row's reference, as a title or a trailer can if a line ending is missing. | The reference is that text. |
+| Two purchases have two IDs. | The other was reversed. |
+| No reversal is lost for ever. | The sale stands, and its row is late. |
+| Under release 0.1, two purchases differed in terminal, trace number, second or amount. | A repeated message. |
+| Whoever posts a `too_old` or conflicting event is right. | It is another payment. |
+| Whoever posts an event that was dismissed before is right. | Its card's number has been corrected. |

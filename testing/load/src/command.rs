@@ -18,9 +18,24 @@ use signal_hook::consts::{SIGINT, SIGTERM};
 use crate::traffic::{Mix, Pattern};
 use crate::{Accounts, Counts, Generated, Load, Part, Plan, Progress, Report, Sharing, Source, Stage};
 
+const AFTER_HELP: &str = "\
+The fields of --json:
+  offered_per_s, decided_per_s, approved_per_s
+      Rates over the planned time, or the real one if that is longer
+  refused, unknown, offered, decided, outcomes
+      Counts
+  p50_ms, p99_ms, p999_ms, max_ms, worst_10s_p99_ms
+      Latencies. max_decided_ms leaves out misses, and late_p99_ms and late_max_ms are the tool's
+      own part
+  seconds, steps, each_100ms
+      The same for the requests due in each second, rate or 100 ms. answered_per_s counts by arrival
+  seed, started_ns, audit, failures
+      How to repeat the run, when it began, and what was wrong";
+
 /// Opens accounts, then sends a trace or generated traffic, open loop, and reports the latency
 #[derive(Debug, clap::Args)]
 #[command(allow_negative_numbers = true, group = clap::ArgGroup::new("source").required(true))]
+#[command(after_help = AFTER_HELP)]
 pub struct Args {
     /// The cluster file
     #[arg(long, value_name = "FILE", env = config::FILE_VARIABLE, default_value = config::FILE_NAME)]

@@ -11,11 +11,25 @@ use super::exceptions::{Books, RATE};
 use super::request::parse_id;
 use crate::output::{count, say};
 
+const AFTER_HELP: &str = "\
+The first choice for an exception stands for good, so two operators cannot post it twice. If the
+command is interrupted, run it again.
+
+It exits with 1, and says why, if:
+  - the event has been applied since, somebody has chosen otherwise, or the row's reference has
+    been posted;
+  - a conflict or a gap in the archive has arisen since it was listed. It is listed anew, and your
+    next choice counts as your word;
+  - the event can be applied under its own ID and step, and you chose others. --new then uses its
+    own;
+  - the chosen step does not take it, or a row's chosen purchase does not exist;
+  - --new could be paid again by a capture of the row's plain hold;
+  - --dismiss would drop another listed exception, or hide a posting.";
+
 #[derive(Debug, clap::Args)]
 #[command(
     group = clap::ArgGroup::new("choice").required(true).args(["purchase", "dismiss", "new", "earlier"]),
-    after_help = "The first choice for an exception stands for good, so two operators cannot post it twice. If the command \
-    is interrupted, run it again."
+    after_help = AFTER_HELP
 )]
 pub struct Args {
     /// The exception's key, as `clockwork exceptions` shows it

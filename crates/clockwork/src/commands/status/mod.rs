@@ -41,14 +41,27 @@ const MOST_IN_A_SUMMARY: usize = 10;
 /// What a node or a router says of itself, or why it does not.
 type Found = Result<ProcessReport, AdminError>;
 
+const AFTER_HELP: &str = "\
+The fields of --json:
+  serving        Whether every shard and some router serves
+  quorum         Whether the voters have a quorum
+  nodes, spares, routers, voters, edges, archivers
+                 The processes, by what they do now. Archivers are read from the archive, which
+                 for a bucket takes AWS_ACCESS_KEY_ID
+  shards         Each shard's epoch, members, witnesses, retired, recruits, replacements,
+                 standbys, parent, buckets and splitting
+  epoch          The sum of the shards' epochs
+  fullest_shard  The shard that has the least memory left for accounts";
+
 #[derive(Debug, clap::Args)]
+#[command(after_help = AFTER_HELP)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
     /// Print everything as one JSON object
     #[arg(long)]
     json: bool,
-    /// List every process and every note, even in a large cluster
+    /// List every process and every note, even in a cluster of over 32 processes
     #[arg(long)]
     all: bool,
 }

@@ -40,8 +40,12 @@ pub enum Command {
     Split(Args),
 }
 
+const AFTER_HELP: &str = "\
+With --json it prints the number of `shards`, and for each of the `splits` the `parent`, the `child`,
+its `replicas`, the last common `slot`, and whether it was `resumed` from an earlier run.";
+
 #[derive(Debug, clap::Args)]
-#[command(group = clap::ArgGroup::new("which").required(true))]
+#[command(group = clap::ArgGroup::new("which").required(true), after_help = AFTER_HELP)]
 pub struct Args {
     #[command(flatten)]
     cluster: ClusterFile,
