@@ -2,6 +2,21 @@
 //!
 //! The ledger gathers it from its own memory, and the sender of a [late](crate::Late) request from an archive. Both must come to
 //! the same, so both take in plain requests through [`Facts::add_plain`].
+//!
+//! A late request carries it as:
+//!
+//! ```text
+//! record:   purchase u128 | the plain request with that ID: none 0, hold 1, pending refund 2 or other 3 u8
+//!           | 1 if a plain request has ended the hold, + 2 if there are over 64 entries u8 | events u8 | captures u8
+//!           | each event | each capture
+//! event:    step u8 | flags u8 | digest u64 | widths u16 | amount | fee | approved, or a row's former digest | cap day
+//!           | what it added to that day's count
+//! capture:  what is left of it u64 | refund u8
+//! ```
+//!
+//! Each of an event's last five numbers takes 1 to 8 bytes. `widths` has that count less one, in three bits each, from the lowest. The
+//! amount, the fee and the count are zigzag-encoded. A plain authorization or reversal is given as an event of `P01` with the digest
+//! 2^64-1, and the authorization with the amount 0.
 
 use std::collections::BTreeMap;
 

@@ -3,6 +3,17 @@
 //! Sizes are drawn far below production's, so that logs wrap, memory fills and checkpoints come round within
 //! a second or two. Each run enables only some of the faults: a few faults that strike often reach states that
 //! all of them together would always interrupt.
+//!
+//! A seed draws a grid from 1x1 to 3x8, with or without routers, the hardware's speeds, the events at which further faults lie in
+//! wait, and a profile. Faults strike nodes, spares, routers, voters and gateways' links. At most f voters have old or empty disks
+//! at once.
+//!
+//! The seed's number decides the rest. Odd seeds have holds and controls, and half of those clearing. Those and every third seed
+//! have a feed, two in seven a backup, and four in five spares. In one storm in three, an operator upgrades processes, takes some
+//! back, and keeps trying to finalize.
+//!
+//! The storm, the traffic, each link and each disk draw from streams of their own, so a change to the code leaves a seed's cluster
+//! and faults alone.
 
 use std::time::Duration;
 

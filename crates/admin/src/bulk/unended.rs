@@ -2,6 +2,9 @@
 //!
 //! Many programs save a file that way, but so does a transfer that breaks off, and the account 10015 then reads 1001. Such a row is
 //! taken only if it has every field, and no cut of its last one could have changed what it does.
+//!
+//! So the last value must be harmless, as a merchant or an unused column is, or closed by a quote, or the beginning of no other
+//! value, as `refund` or `978` is, or an amount that `clear --total` confirms.
 
 use anyhow::bail;
 

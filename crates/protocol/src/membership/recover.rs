@@ -6,6 +6,13 @@
 //! anything takes.
 //!
 //! Both decide for one shard.
+//!
+//! An accepted loss is refused while a replica that answers could still bring the shard back. The consent names the epoch and the
+//! end of the longest log that the operator was shown, and no node goes on from a shorter one. So only answers after that slot can
+//! be lost. A witness whose longer log no replica can reach sets that log aside.
+//!
+//! For a rebuilt configuration, every node must testify that it has acted on no later one, and discards any reply of the old voters
+//! that it awaits. If a process is excused, the configuration records a risk for readers of the feed.
 
 use std::collections::BTreeMap;
 

@@ -11,6 +11,9 @@
 //! A garbled sector outside them is corruption in dead space, and harms nobody. If no sector says that there
 //! is such a batch, its first page decides, since every batch fills at least one. That page is never one of zeros by right,
 //! as even in the first lap it is stamped before the log may end there.
+//!
+//! When a member's log has been idle for 10 slots, it writes an empty batch behind its last entries. A sector that those lose later
+//! is then known to be damage, and no torn write.
 
 use std::ops::Range;
 

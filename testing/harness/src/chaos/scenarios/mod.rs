@@ -1,4 +1,8 @@
 //! The scenarios, by subject.
+//!
+//! A scenario must stay true when a busy host evicts a healthy node. `kill_and_fail_over`, `fail_over` and
+//! `kill_arbiter_while_all_serve` inject their fault again if a false eviction came first. A scenario that allows no eviction but
+//! its own uses `relaxed`, which raises the limits to 700 ms of silence, 10 s of a hung disk and 100 ms of skew.
 
 use anyhow::{Result, bail};
 
