@@ -128,6 +128,7 @@ def test_a_gateway_finds_its_authorizations_and_nothing_of_the_issuers(cluster, 
     gateway.decide("POST", card, "/authorizations", {"amount": 1}, payment := new_key())
     curl.decide("POST", card, "/credits", {"amount": 1}, credit := new_key())
     assert [find(gateway, card, key).status for key in (payment, credit)] == [200, 403]
+    assert gateway.call("GET", f"/v1/authorizations/{payment}").status == 403
     assert gateway.call("GET", f"/v1/accounts/{card}/transactions").status == 403
 
 

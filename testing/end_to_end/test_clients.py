@@ -180,9 +180,10 @@ def test_the_events_of_a_purchase_count_once(cluster, client, card):
 def test_annotations_reach_the_feed(cluster, client, card):
     payment = new_id()
     assert client.set_currency(card, new_id(), 978)
-    assert client.with_annotations(currency=978, retrieval_number="R-1", merchant="CAFE", category=5812).authorize(card, payment, 1)
+    described = client.with_annotations(currency=978, retrieval_number="R-1", merchant="CAFE", merchant_name="Café\t東京 ", category=5812)
+    assert described.authorize(card, payment, 1)
     [change] = [it for it in cluster.changes() if it["id"] == payment.hex]
-    assert [change[it] for it in ("currency", "retrieval_number", "merchant", "category")] == [978, "R-1", "CAFE", 5812]
+    assert [change[it] for it in ("currency", "retrieval_number", "merchant", "merchant_name", "category")] == [978, "R-1", "CAFE", "Café 東京", 5812]
 
 
 def test_a_card_pays_until_it_is_blocked_and_another_key_is_refused(language, cluster, client, card):
@@ -193,6 +194,8 @@ def test_a_card_pays_until_it_is_blocked_and_another_key_is_refused(language, cl
     assert int(cluster.request("card show", input=number)["account"]) == card
     approval = client.authorize_by_card(key, number, payment, 450)
     assert (gist(approval), approval.card) == (("ok", 9_550, None), Card(card, False))
+    card_id = CardKey(cluster.folder / "card.key").card_id(number).hex()
+    assert [it["card"] for it in cluster.changes() if it["id"] == payment.hex] == [card_id]
 
     assert change_card(language, client, "block_card", key, number)
     assert client.find_card(key, number).card == Card(card, True)

@@ -1,7 +1,7 @@
 //! Calling the Rust client's methods, by the names that `Client.java` gives them.
 
 use client::{AccountId, Annotations, Client, Currency, Event, Kind, Pending, Request, RequestId};
-use types::Malformed;
+use types::{EncodedAnnotations, Malformed};
 
 use crate::arguments::Arguments;
 use crate::reply::{Detail, Ending};
@@ -15,7 +15,7 @@ pub fn start(
 ) -> Result<(), Thrown> {
     let (timeout, annotations) = (it.duration()?, it.optional(annotations)?);
     let client = client.with_timeout(timeout);
-    let client = annotations.as_ref().map(|it| client.with_annotations(it)).unwrap_or(client);
+    let client = annotations.as_ref().map(|it| client.with_annotations(&it.get())).unwrap_or(client);
     let method = it.text()?;
     if let Some(key) = it.optional(Arguments::signed)? {
         let key = CARD_KEYS.get(key).expect("Java keeps a key until its call has been sent");
@@ -86,15 +86,16 @@ fn names(it: &mut Arguments) -> Result<(AccountId, RequestId), Malformed> {
     Ok((it.account()?, it.optional(Arguments::id)?.unwrap_or_default()))
 }
 
-fn annotations<'a>(it: &mut Arguments<'a>) -> Result<Annotations<'a>, Malformed> {
-    Ok(Annotations {
+fn annotations(it: &mut Arguments) -> Result<EncodedAnnotations, Malformed> {
+    Ok(EncodedAnnotations::new(&Annotations {
         currency: Currency::new(it.number()?),
         retrieval_number: it.text()?,
         merchant: it.text()?,
+        merchant_name: &Annotations::fitted_name(it.text()?),
         category: it.optional(Arguments::number)?,
         is_card_blocked: it.flag()?,
         ..Annotations::default()
-    })
+    }))
 }
 
 fn event(it: &mut Arguments) -> Result<Event, Malformed> {

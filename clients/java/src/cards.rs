@@ -5,7 +5,7 @@ use std::time::Duration;
 use client::{
     AccountId, Annotations, CardKey, Client, Decision, FoundCard, LinkedCard, Outcome, Reply, RequestId,
 };
-use types::Malformed;
+use types::{EncodedAnnotations, Malformed};
 
 use crate::arguments::Arguments;
 use crate::reply::{Detail, Ending};
@@ -23,7 +23,7 @@ enum Action {
 /// Nothing is sent until the future is polled.
 pub fn call(
     client: Client,
-    annotations: Annotations,
+    annotations: EncodedAnnotations,
     key: CardKey,
     method: &str,
     it: &mut Arguments,
@@ -39,16 +39,14 @@ pub fn call(
         "unblockCard" => Action::Unblock,
         _ => return Err(Malformed("the Rust client has no such method")),
     };
-    let if_blocked = client.with_annotations(&Annotations { is_card_blocked: true, ..annotations });
-    let card = Card { client, if_blocked, key, number };
+    let card = Card { client, annotations, key, number };
     let refused = |outcome| Ending { reply: Reply::Refused(outcome), detail: Detail::Nothing, card: None };
     Ok(async move { card.carry_out(action, id).await.unwrap_or_else(refused) })
 }
 
 struct Card {
     client: Client,
-    /// The ledger declines its new payments, and answers its retries.
-    if_blocked: Client,
+    annotations: EncodedAnnotations,
     key: CardKey,
     number: u64,
 }
@@ -68,7 +66,14 @@ impl Card {
             Action::Pay(amount, lifetime) => {
                 // Nothing remembers the payment, so this is no decision: a retry may find the card linked.
                 let LinkedCard { account, is_blocked } = found.link.ok_or(Outcome::UNKNOWN_CARD)?;
-                let payer = if is_blocked { &self.if_blocked } else { &self.client };
+                // The ledger declines a blocked card's new payments, and answers its retries.
+                let own = self.annotations.get();
+                let is_card_blocked = is_blocked || own.is_card_blocked;
+                let payer = self.client.with_annotations(&Annotations {
+                    card: Some(found.id),
+                    is_card_blocked,
+                    ..own
+                });
                 let reply = match lifetime {
                     Some(lifetime) => payer.place_hold(account, id, amount, lifetime).await,
                     None => payer.authorize(account, id, amount).await,

@@ -8,7 +8,7 @@ use archive::{Change, Coverage, FeedPosition, Place, Query};
 use client::{AccountId, Annotations, Currency, RequestId};
 use pyo3::exceptions::{PyRuntimeError, PyValueError};
 use pyo3::prelude::*;
-use types::UnixTime;
+use types::{Slot, UnixTime};
 
 use crate::ArchiveError;
 use crate::pending::BETWEEN_SIGNAL_CHECKS;
@@ -48,6 +48,12 @@ impl Archive {
         ))
     }
 
+    fn accounts_with(&self, python: Python<'_>, id: u128) -> PyResult<Vec<u64>> {
+        let found =
+            self.look(python, move |archive| archive.read(|view| view.accounts_with(RequestId(id))))?;
+        Ok(found.into_iter().map(|account| account.0).collect())
+    }
+
     /// One page, and where the next begins. `within` is in Unix nanoseconds.
     fn transactions(
         &self,
@@ -55,13 +61,17 @@ impl Archive {
         account: u64,
         within: (Option<u64>, Option<u64>),
         before: Option<&str>,
+        through: Option<u64>,
         limit: usize,
     ) -> PyResult<(Vec<Record>, Option<String>, Times)> {
         let before = before.map(str::parse::<FeedPosition>).transpose();
         let before = before.map_err(|_| PyValueError::new_err("before must be the `next` of a page"))?;
         let query = Query::new(within.0.map(UnixTime), within.1.map(UnixTime), before, Some(limit));
         let query = query.map_err(|advice| PyValueError::new_err(format!("limit: {advice}")))?;
-        let page = self.look(python, move |archive| archive.transactions(AccountId(account), &query))?;
+        let page = self.look(python, move |archive| {
+            through.map(|slot| archive.wait_for(Slot(slot))).transpose()?;
+            archive.transactions(AccountId(account), &query)
+        })?;
         let records = page.changes.iter().map(Record::from).collect();
         Ok((records, page.next.map(|position| position.to_string()), times(page.coverage)))
     }
@@ -125,6 +135,8 @@ struct Record {
     category: Option<u16>,
     retrieval_number: String,
     merchant: String,
+    merchant_name: String,
+    card: Option<u128>,
     author: String,
     on_behalf_of: String,
     counterparty: Option<u64>,
@@ -150,6 +162,8 @@ impl From<&Change> for Record {
             category: annotations.category,
             retrieval_number: annotations.retrieval_number.into(),
             merchant: annotations.merchant.into(),
+            merchant_name: annotations.merchant_name.into(),
+            card: annotations.card.map(|card| card.0),
             author: annotations.author.into(),
             on_behalf_of: annotations.on_behalf_of.into(),
             counterparty: change.counterparty().map(|it| it.0),

@@ -35,6 +35,9 @@ pub fn read_cluster_file(path: PathBuf) -> PyResult<(Vec<Addresses>, Addresses, 
     ))
 }
 
+/// The annotations, in the order of the arguments of `with_annotations`.
+type Given = (u16, String, String, String, Option<u16>, Option<u128>, bool);
+
 /// What all calls of one Python client have in common, converted once.
 #[pyclass(frozen, module = "clockwork._native")]
 pub struct Terms {
@@ -45,13 +48,16 @@ pub struct Terms {
 #[pymethods]
 impl Terms {
     #[new]
-    fn new(timeout: Duration, annotations: (u16, String, String, Option<u16>, bool)) -> Self {
-        let &(currency, ref retrieval_number, ref merchant, category, is_card_blocked) = &annotations;
+    fn new(timeout: Duration, annotations: Given) -> Self {
+        let &(currency, ref retrieval_number, ref merchant, ref name, category, card, is_card_blocked) =
+            &annotations;
         let annotations = Annotations {
             currency: Currency::new(currency),
             retrieval_number,
             merchant,
+            merchant_name: &Annotations::fitted_name(name),
             category,
+            card: card.map(CardId),
             is_card_blocked,
             ..Annotations::default()
         };

@@ -9,7 +9,7 @@
 use std::time::{Duration, Instant};
 use std::{env, fs, thread};
 
-use clockwork_archive::{Archive, Change, Limits, Place, Progress, Writer};
+use clockwork_archive::{Archive, Change, Limits, Place, Progress, Query, Writer};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::fs::{Advice, fadvise};
@@ -48,6 +48,7 @@ fn main() {
     }
     println!("{} sequences of late changes", Archive::at(place.clone()).status().unwrap().late_runs);
     time_single(&place, shape);
+    time_searches(&place, shape);
     time_batches(&place, shape);
 }
 
@@ -171,11 +172,32 @@ fn time_single(place: &Place, shape: Shape) {
             assert!(!fresh.as_ref().unwrap_or(&kept).history(account, id).unwrap().changes.is_empty());
             began.elapsed()
         };
-        let mut waits: Vec<_> = (0..count).map(one).collect();
-        waits.sort();
-        let [median, p99, most] = [count / 2, count * 99 / 100 - 1, count - 1].map(|rank| waits[rank]);
-        println!("one lookup, {state}: median {median:.1?}, p99 {p99:.1?}, most {most:.1?}");
+        report(&format!("one lookup, {state}"), (0..count).map(one).collect());
     }
+}
+
+/// What an edge does for an ID alone, and for a cardholder's first page. An account has few changes, so that page reads as many runs as any.
+fn time_searches(place: &Place, shape: Shape) {
+    let (archive, query) = (Archive::at(place.clone()), Query::new(None, None, None, None).unwrap());
+    let time = |search: &dyn Fn(AccountId, RequestId) -> bool| {
+        let ((account, id), began) = (any_purchase(shape.slots, shape, &mut rand::rng()), Instant::now());
+        assert!(search(account, id));
+        began.elapsed()
+    };
+    let by_id = |account, id| archive.read(|view| view.accounts_with(id)).unwrap() == [account];
+    report("an ID alone", (0..LOOKUPS).map(|_| time(&by_id)).collect());
+    let page = |account, id| {
+        let page = archive.transactions(account, &query).unwrap();
+        page.next.is_some() || page.changes.iter().any(|change| change.id == id)
+    };
+    report("a page", (0..LOOKUPS).map(|_| time(&page)).collect());
+}
+
+fn report(what: &str, mut waits: Vec<Duration>) {
+    waits.sort();
+    let count = waits.len();
+    let [median, p99, most] = [count / 2, count * 99 / 100 - 1, count - 1].map(|rank| waits[rank]);
+    println!("{what}: median {median:.1?}, p99 {p99:.1?}, most {most:.1?}");
 }
 
 /// As `clear` does it, with keys from all over the archive, and with nothing in its memory at first.

@@ -119,6 +119,12 @@ pub enum ArchiveError {
         "the archive has too many changes of this account and request to look at; see whether somebody has forged them"
     )]
     TooMany,
+    /// An ID alone does not say which request is meant.
+    #[error("too many accounts have a request with this ID to show them all; name the account")]
+    Ambiguous,
+    /// It has not come as far as its reader needs.
+    #[error("the archive has only reached {0}; see that an archiver runs, and try again")]
+    NotYet(String),
     /// A search has outlasted its [patience](crate::Archive::with_patience).
     #[error("a search of the archive took too long; put its files where the edge can read them faster")]
     TooSlow,

@@ -9,6 +9,7 @@
 //! Any number of writers share an archive. A file means nothing until a manifest lists it, and a manifest counts only if its writer was the
 //! first to create the next number. So no writer needs a lock, and one that was frozen can do no harm when it wakes.
 
+mod by_id;
 mod cache;
 mod commits;
 mod deadline;
@@ -37,6 +38,7 @@ pub use notice::{BackupHistory, Notice, end_of};
 pub use place::Place;
 pub use status::{Archiver, Status};
 pub use time::{format_time, parse_time};
+pub use timing::TIME_TO_ARCHIVE;
 pub use transactions::{Query, Transactions};
 pub use view::{Confirmed, View};
 pub use writer::{Expiry, Filling, Limits, Options, Writer, expire, follow, preview_expiry};

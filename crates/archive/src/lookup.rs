@@ -1,13 +1,15 @@
 //! An archive to look things up in.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::thread::sleep;
+use std::time::{Duration, Instant};
 
 use client::feed::{Change, FeedError, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
 use types::{
-    AccountId, Branch, ClusterId, EventClass, Fact, Kind, Lineage, Outcome, RequestId, ShardId, UnixTime,
+    AccountId, Branch, ClusterId, EventClass, Fact, Kind, Lineage, Outcome, RequestId, ShardId, Slot,
+    UnixTime,
 };
 
 use crate::cache::Cache;
@@ -17,8 +19,8 @@ use crate::entry::Entry;
 use crate::index::IndexFile;
 use crate::manifest::{Manifest, Track};
 use crate::table::Table;
-use crate::timing::{OVERTIME, TIME_TO_CATCH_UP};
-use crate::{ArchiveError, Query, Result, Transactions, View, notice};
+use crate::timing::{BETWEEN_LOOKS, OVERTIME, TIME_TO_ARCHIVE, TIME_TO_CATCH_UP};
+use crate::{ArchiveError, Query, Result, Transactions, View, format_time, notice};
 
 /// How many files are read at once. The threads mostly wait for the disk or the bucket.
 pub(crate) const THREADS: usize = 16;
@@ -194,6 +196,20 @@ impl Archive {
     /// The same by the wall clocks.
     pub fn reached_wall(&self) -> Result<UnixTime> {
         Ok(self.manifest()?.tracks.iter().map(Track::wall).min().unwrap_or_default())
+    }
+
+    /// Waits a few seconds at most, until it has every change of every shard through this `slot`.
+    pub fn wait_for(&self, slot: Slot) -> Result<()> {
+        let began = Instant::now();
+        loop {
+            match self.progress()? {
+                reached if reached.slot >= slot => return Ok(()),
+                reached if began.elapsed() >= TIME_TO_ARCHIVE => {
+                    return Err(ArchiveError::NotYet(format_time(reached.time)));
+                }
+                _ => sleep(BETWEEN_LOOKS),
+            }
+        }
     }
 
     /// What became of a request. The coverage is that of all shards.

@@ -27,6 +27,8 @@ pub const BETWEEN_LOOKS: Duration = Duration::from_millis(20);
 pub const GRACE: Duration = Duration::from_secs(10);
 /// How long a shard that answers may take to get as far as the archive.
 pub const TIME_TO_CATCH_UP: Duration = Duration::from_secs(2);
+/// How long a reader waits for a change that has been answered. The archive is usually a second or two behind.
+pub const TIME_TO_ARCHIVE: Duration = Duration::from_secs(3);
 /// How long a lookup may go on when its caller's patience is over.
 pub const OVERTIME: Duration = Duration::from_secs(60);
 /// Queries are told that a shard lags once its archive is this far behind another's.

@@ -155,7 +155,7 @@ impl View<'_> {
         Ok(())
     }
 
-    fn for_each_in(
+    pub(crate) fn for_each_in(
         &self,
         run: &Entry,
         is_wanted: impl Fn(&Change) -> bool,
@@ -226,8 +226,7 @@ impl View<'_> {
             }
             return Ok(found);
         }
-        let open = || IndexFile::open(&self.archive.place, file).map(|it| (it.memory_bytes(), it));
-        with_open(&self.archive.index_files, file, open, |opened| {
+        self.read_index(file, |opened| {
             found.clear();
             let mut read = 0;
             opened.find(keys, &sieve, self.deadline, |first, change| {
@@ -243,6 +242,11 @@ impl View<'_> {
             })
         })?;
         Ok(found)
+    }
+
+    pub(crate) fn read_index<T>(&self, file: &Entry, read: impl FnMut(&IndexFile) -> Result<T>) -> Result<T> {
+        let open = || IndexFile::open(&self.archive.place, file).map(|it| (it.memory_bytes(), it));
+        with_open(&self.archive.index_files, file, open, read)
     }
 
     pub(crate) fn find_in_run(

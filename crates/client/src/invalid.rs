@@ -8,7 +8,7 @@ pub const REFERENCE_RULE: &str = "a retrieval number is up to 12 printable ASCII
 
 /// Why a request that was refused as `invalid` was so, and what to do about it.
 pub fn why_invalid(request: &Request<'_>) -> String {
-    let Some((request, _)) = request.split() else { return REFERENCE_RULE.into() };
+    let Some((request, annotations)) = request.split() else { return REFERENCE_RULE.into() };
     let amount = request.amount.cast_signed();
     let limit = request.payload.first_chunk().map(|&limit| i64::from_le_bytes(limit));
     match (request.kind, limit) {
@@ -17,6 +17,9 @@ pub fn why_invalid(request: &Request<'_>) -> String {
         }
         _ if Event::parse(&request).is_some_and(|it| it.lacks_step_or_reference()) => {
             "a row needs a step, and its acquirer reference number as its `digest`".into()
+        }
+        (Kind::OPEN | Kind::WRITE_PROFILE, _) if annotations.has_description() => {
+            "an opening or a profile names no card and no merchant's name".into()
         }
         (Kind::TRANSFER, Some(to)) if to.cast_unsigned() == request.account.0 => {
             "`to` is the payer; a transfer needs two accounts".into()

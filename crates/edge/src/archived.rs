@@ -17,7 +17,7 @@ pub(crate) const MAX_LOOKUPS: usize = 32;
 /// A bucket that does not answer is retried for minutes, which no caller would wait for.
 const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Why a lookup gave no result. Each reason but damage may pass.
+/// Why a lookup gave no result. Each reason but damage and ambiguity may pass.
 #[derive(Debug, thiserror::Error)]
 pub enum Unanswered {
     #[error("the archive took over {LOOKUP_TIMEOUT:?}")]
@@ -31,6 +31,8 @@ pub enum Unanswered {
     Unconfirmed,
     #[error("the archive is not known to have the history of the account's shard; see that an archiver runs")]
     OtherHistory,
+    #[error("{}", ArchiveError::Ambiguous)]
+    Ambiguous,
 }
 
 impl Unanswered {
@@ -73,6 +75,7 @@ impl Archived {
         };
         match timeout(LOOKUP_TIMEOUT, run).await {
             Ok(Ok(Ok(found))) => Ok(found),
+            Ok(Ok(Err(ArchiveError::Ambiguous))) => Err(Unanswered::Ambiguous),
             Ok(Ok(Err(error))) => {
                 if self.complaint.is_due() {
                     tracing::warn!("lookups and late requests are refused: {error}");

@@ -114,6 +114,13 @@ impl<'a> Annotations<'a> {
         [self.retrieval_number, self.merchant, self.on_behalf_of, self.author]
     }
 
+    /// Any `name` as a merchant's name may be: its words with single spaces between them, as far as they fit.
+    pub fn fitted_name(name: &str) -> String {
+        let words = name.split(|it: char| it.is_whitespace() || it.is_control()).filter(|it| !it.is_empty());
+        let name = Vec::from_iter(words.take(Self::MAX_MERCHANT_NAME_BYTES)).join(" ");
+        name[..name.floor_char_boundary(Self::MAX_MERCHANT_NAME_BYTES)].trim_end().into()
+    }
+
     /// Whether they say nothing.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
@@ -358,6 +365,22 @@ impl<'a> Request<'a> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn any_name_is_made_to_fit_and_no_character_is_cut() {
+        let (long, cut) = (format!("A{}", "東".repeat(60)), format!("A{}", "東".repeat(39)));
+        let (with_gap, before_gap) = (format!("{} B", "A".repeat(119)), "A".repeat(119));
+        for (name, fitted) in [
+            ("CAFÉ ÜNÏ         LONDON   GB  ", "CAFÉ ÜNÏ LONDON GB"),
+            ("\0TWO\r\nLINES\u{1b}\u{85}", "TWO LINES"),
+            (" \t", ""),
+            (&long, &cut),
+            (&with_gap, &before_gap),
+        ] {
+            assert_eq!(Annotations::fitted_name(name), fitted);
+            assert!(Annotations { merchant_name: fitted, ..Annotations::default() }.is_valid());
+        }
+    }
     use crate::{AccountId, RequestId, RulesVersion};
 
     fn request(kind: Kind) -> Request<'static> {

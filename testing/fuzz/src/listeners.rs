@@ -14,8 +14,11 @@ pub fn iso8583(input: &[u8]) {
     for reply in replies() {
         let response = match receive(input) {
             Handling::Ask(task, draft) => {
-                let order =
-                    task.order(LinkedCard { account: AccountId(1), is_blocked: false }, || RequestId(1));
+                let order = task.order(
+                    Some(types::CardId(u128::MAX)),
+                    LinkedCard { account: AccountId(1), is_blocked: false },
+                    || RequestId(1),
+                );
                 assert!(order.request().is_valid_under(RulesVersion::CURRENT), "{order:?}");
                 draft.complete(&reply.into())
             }

@@ -24,9 +24,11 @@ pub fn accounts(input: &[u8]) {
 pub fn clearing_file(input: &[u8]) {
     let Ok(mut rows) = admin::clear::Rows::new(input, UnixTime(1_830_297_599_000_000_000)) else { return };
     while let Ok(Some((_, row))) = rows.read() {
-        assert!(
-            row.iter().all(|row| row.order(AccountId(1), 1).request().is_valid_under(RulesVersion::CURRENT))
-        );
+        assert!(row.iter().all(|row| {
+            row.order(AccountId(1), Some(types::CardId(u128::MAX)), 1)
+                .request()
+                .is_valid_under(RulesVersion::CURRENT)
+        }));
     }
 }
 

@@ -65,6 +65,11 @@ public final class Client implements AutoCloseable {
         return new Client(gateway, timeout, annotations.withMerchant(merchant));
     }
 
+    /** A copy whose requests carry this name to the feed, for the cardholder. It may be in any script, and is cut at 120 bytes. */
+    public Client withMerchantName(String merchantName) {
+        return new Client(gateway, timeout, annotations.withMerchantName(merchantName));
+    }
+
     /** A copy whose requests carry this merchant category code to the feed. */
     public Client withCategory(int category) {
         return new Client(gateway, timeout, annotations.withCategory(category));

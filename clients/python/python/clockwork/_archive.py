@@ -41,6 +41,9 @@ class Transaction:
     author: str | None
     on_behalf_of: str | None
     counterparty: int | None = None
+    merchant_name: str | None = None
+    card: bytes | None = None
+    """The ID of the card that paid, as in a decision's `card_id`."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -88,6 +91,10 @@ class Archive:
         first, reversals, is_reversed, times = self._native.history(_checks.account(account), _checks.id("id", id))
         return History(_transaction(first) if first else None, tuple(map(_transaction, reversals)), _coverage(*times), is_reversed)
 
+    def accounts_with(self, id: UUID) -> tuple[int, ...]:
+        """The accounts that have a request with this ID, for `authorization`. There is usually one at most."""
+        return tuple(self._native.accounts_with(_checks.id("id", id)))
+
     def transactions(
         self,
         account: int,
@@ -95,11 +102,18 @@ class Archive:
         since: datetime | None = None,
         until: datetime | None = None,
         before: str | None = None,
+        through: Position | None = None,
         limit: int = 100,
     ) -> Page:
-        """At most `limit` changes, declines included, from `since` until just before `until`."""
+        """At most `limit` changes, declines included, from `since` until just before `until`.
+
+        With a decision's position as `through`, it waits up to 3 s for the archive to have that, and then raises `ArchiveError`.
+        """
+        if through is not None and not isinstance(through, Position):
+            raise TypeError("through must be the position of a decision")
+        slot = None if through is None else through.slot
         within, limit = (_nanos("since", since), _nanos("until", until)), _checks.integer("limit", limit, 1, 1000)
-        records, next, times = self._native.transactions(_checks.account(account), within, before, limit)
+        records, next, times = self._native.transactions(_checks.account(account), within, before, slot, limit)
         return Page(tuple(map(_transaction, records)), next, _coverage(*times))
 
 
@@ -140,4 +154,6 @@ def _transaction(record: _Record) -> Transaction:
         author=record["author"] or None,
         on_behalf_of=record["on_behalf_of"] or None,
         counterparty=record["counterparty"],
+        merchant_name=record["merchant_name"] or None,
+        card=None if record["card"] is None else record["card"].to_bytes(16),
     )

@@ -67,8 +67,12 @@ class KeyedId(bytes):
         return bytes, (bytes(self),)
 
 
-class OfBlockedCard(list["Call"]):
-    """A round whose requests say that their card is blocked. The ledger declines those that are new, and answers retries."""
+class OfCard(list["Call"]):
+    """A round whose request names its card. If that is blocked, the ledger declines a new request, and answers a retry."""
+
+    def __init__(self, call: Call, card: bytes | None, blocked: bool) -> None:
+        super().__init__([call])
+        self.card, self.blocked = card, blocked
 
 
 class CardSearch:
@@ -100,8 +104,7 @@ class CardSearch:
             # Nothing remembers the payment, so this is no decision: a retry may find the card linked.
             raise Refused(name, id, found.outcome)
         account = found.card.account
-        calls: list[Call] = [(method, account, id, arguments)]
-        [result] = yield OfBlockedCard(calls) if found.card.blocked else calls
+        [result] = yield OfCard((method, account, id, arguments), found.card_id, found.card.blocked)
         if isinstance(result, Undecided) and isinstance(result.error, Unknown):
             result.error.account = account
         decision = _decision(result)

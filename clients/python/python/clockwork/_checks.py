@@ -96,13 +96,17 @@ def _text(name: str, value: str, most: int) -> str:
 
 
 def annotations(
-    code: int | None, retrieval_number: str, merchant: str, category: int | None, card_blocked: bool
-) -> tuple[int, str, str, int | None, bool]:
+    code: int | None, retrieval_number: str, merchant: str, name: str, category: int | None, card: int | None, card_blocked: bool
+) -> tuple[int, str, str, str, int | None, int | None, bool]:
+    if not isinstance(name, str):
+        raise _wrong_type("merchant_name", "a str", name)
     return (
         0 if code is None else currency(code),
         _text("retrieval_number", retrieval_number, 12),
         _text("merchant", merchant, 15),
+        name.encode(errors="replace").decode(),  # A lone surrogate is no UTF-8.
         None if category is None else integer("category", category, 0, 9_999),
+        card,
         flag("card_blocked", card_blocked),
     )
 

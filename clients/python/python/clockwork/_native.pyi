@@ -60,7 +60,7 @@ def read_cluster_file(path: str | PathLike[str]) -> tuple[list[list[str]], list[
 
 @final
 class Terms:
-    def __new__(cls, timeout: timedelta, annotations: tuple[int, str, str, int | None, bool]) -> Self: ...
+    def __new__(cls, timeout: timedelta, annotations: tuple[int, str, str, str, int | None, int | None, bool]) -> Self: ...
 
 @final
 class Gateway:
@@ -114,6 +114,8 @@ class _Record(TypedDict):
     category: int | None
     retrieval_number: str
     merchant: str
+    merchant_name: str
+    card: int | None
     author: str
     on_behalf_of: str
     counterparty: int | None
@@ -124,6 +126,7 @@ _Times: TypeAlias = tuple[int | None, int]
 class Archive:
     def __new__(cls, place: str) -> Self: ...
     def history(self, account: int, id: int) -> tuple[_Record | None, list[_Record], bool, _Times]: ...
+    def accounts_with(self, id: int) -> list[int]: ...
     def transactions(
-        self, account: int, within: tuple[int | None, int | None], before: str | None, limit: int
+        self, account: int, within: tuple[int | None, int | None], before: str | None, through: int | None, limit: int
     ) -> tuple[list[_Record], str | None, _Times]: ...

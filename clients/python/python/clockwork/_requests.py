@@ -8,7 +8,7 @@ from typing import Generic, Literal, Self, TypeVar
 from uuid import UUID
 
 from . import _checks as check
-from ._cards import CardKey, CardSearch, KeyedId, OfBlockedCard, Rounds
+from ._cards import CardKey, CardSearch, KeyedId, OfCard, Rounds
 from ._native import Gateway, Pending, Terms
 from ._replies import Decision
 
@@ -24,7 +24,7 @@ class Requests(ABC, Generic[Result]):
 
     def __init__(self, gateway: Gateway, timeout: float) -> None:
         self._gateway, self._timeout = gateway, check.seconds("timeout", timeout)
-        self._annotations = check.annotations(None, "", "", None, False)
+        self._annotations = check.annotations(None, "", "", "", None, None, False)
         self._terms = Terms(self._timeout, self._annotations)
 
     def with_annotations(
@@ -33,23 +33,28 @@ class Requests(ABC, Generic[Result]):
         currency: int | None = None,
         retrieval_number: str | None = None,
         merchant: str | None = None,
+        merchant_name: str | None = None,
         category: int | None = None,
+        card: bytes | None = None,
         card_blocked: bool | None = None,
     ) -> Self:
         """A client on the same connections, whose requests carry this currency and reference to the feed.
 
         `currency` is a number from ISO 4217. `open` gives it to the account, and payments in another are declined.
-        `card_blocked` is for a card's requests other than `authorize_by_card` and `place_hold_by_card`: pass on what
-        `find_card` said, so that the ledger declines new payments but answers retries.
+        `merchant_name` is for the cardholder, in any script, and is cut at 120 bytes.
+        `card` and `card_blocked` are for a card's requests other than `authorize_by_card` and `place_hold_by_card`: pass on what
+        `find_card` said, so that the record names the card, and the ledger declines a blocked one's new payments but answers retries.
         What is not given stays as this client has it.
         """
         other = copy.copy(self)
-        code, own_number, own_merchant, own_category, is_blocked = self._annotations
+        code, own_number, own_merchant, own_name, own_category, own_card, is_blocked = self._annotations
         other._annotations = check.annotations(
             (code or None) if currency is None else currency,
             own_number if retrieval_number is None else retrieval_number,
             own_merchant if merchant is None else merchant,
+            own_name if merchant_name is None else merchant_name,
             own_category if category is None else category,
+            own_card if card is None else check.card(card),
             is_blocked if card_blocked is None else card_blocked,
         )
         other._terms = Terms(other._timeout, other._annotations)
@@ -280,7 +285,7 @@ class Requests(ABC, Generic[Result]):
     def _send_all(self, calls: Sequence[Call]) -> list[Pending]:
         """Sends all or none, even if another thread closes the client meanwhile."""
         gateway = self._gateway.kept_open()
-        sender = self.with_annotations(card_blocked=True) if isinstance(calls, OfBlockedCard) else self
+        sender = self.with_annotations(card=calls.card, card_blocked=calls.blocked or None) if isinstance(calls, OfCard) else self
         return [sender._send(call, gateway) for call in calls]
 
     @abstractmethod

@@ -34,7 +34,8 @@ pub struct Poster<'a> {
 /// A sound row on its way.
 struct Job<'a> {
     entry: &'a mut Entry,
-    unknown_card: Option<CardId>,
+    /// Only if the file names cards.
+    card: Option<CardId>,
 }
 
 impl<'a> Poster<'a> {
@@ -83,7 +84,7 @@ impl<'a> Poster<'a> {
         }
         let unrecorded = jobs.iter_mut().filter_map(|job| match job.entry.verdict {
             Verdict::Exception(reason) if job.entry.exception.is_none() => {
-                let sent = job.as_exception(Outcome(reason), job.unknown_card);
+                let sent = job.as_exception(Outcome(reason), job.unknown_card());
                 job.entry.exception = Some(sent.key());
                 Some((job, sent))
             }
@@ -111,7 +112,7 @@ impl<'a> Poster<'a> {
         sender: &mut Sender,
     ) -> anyhow::Result<Vec<Job<'e>>> {
         let sound = entries.iter_mut().filter(|entry| entry.row.is_ok());
-        let mut jobs: Vec<_> = sound.map(|entry| Job { entry, unknown_card: None }).collect();
+        let mut jobs: Vec<_> = sound.map(|entry| Job { entry, card: None }).collect();
         let Some(key) = self.card_key else {
             jobs.iter_mut().for_each(|job| job.entry.account = Some(AccountId(job.row().holder)));
             return Ok(jobs);
@@ -119,7 +120,7 @@ impl<'a> Poster<'a> {
         let cards = find_cards(sender, key, &Vec::from_iter(jobs.iter().map(|job| job.row().holder)))?;
         for (job, card) in jobs.iter_mut().zip(cards) {
             job.entry.account = card.link.map(|link| link.account);
-            job.unknown_card = card.link.is_none().then_some(card.id);
+            job.card = Some(card.id);
         }
         Ok(jobs)
     }
@@ -128,7 +129,7 @@ impl<'a> Poster<'a> {
         // A repeat gets its first answer. Its position shows an earlier run's, and only the tag shows that of a run beside this one.
         let tag = (sender.client().new_id().0 as u32).max(1);
         let began = self.probes.read(sender)?;
-        let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account(), tag)));
+        let orders = Vec::from_iter(jobs.iter().map(|job| job.row().order(job.account(), job.card, tag)));
         let replies = deliver(sender, self.archive, &orders)?;
         jobs.iter_mut().zip(replies).try_for_each(|(job, reply)| job.take(reply, &began, tag))?;
         self.probes.notice(jobs.iter().filter_map(|job| Some(job.entry.answer?.position)), sender)
@@ -162,10 +163,14 @@ impl Job<'_> {
 
     /// Foresees what the ledger will say of a row that has one of these `choices`.
     fn look_among(&mut self, choices: &BTreeMap<ExceptionKey, Standing>) {
-        let key = self.as_exception(Outcome::UNKNOWN, self.unknown_card).key();
+        let key = self.as_exception(Outcome::UNKNOWN, self.unknown_card()).key();
         if choices.contains_key(&key) {
             (self.entry.verdict, self.entry.exception) = (Verdict::Resolved, Some(key));
         }
+    }
+
+    fn unknown_card(&self) -> Option<CardId> {
+        self.card.filter(|_| self.entry.account.is_none())
     }
 
     fn account(&self) -> AccountId {

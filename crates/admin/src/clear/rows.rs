@@ -8,7 +8,8 @@ use edge::Order;
 use edge::http::Id;
 use serde::Serialize;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Event, EventClass, RequestId, Step, UnixTime,
+    AccountId, Annotations, CardId, Currency, EncodedAnnotations, Event, EventClass, RequestId, Step,
+    UnixTime,
 };
 
 use super::Quote;
@@ -17,7 +18,16 @@ use crate::bulk::{Columns, Line, PLAIN, ROUNDED, Records, is_longest_number, is_
 const COLUMNS: Columns = Columns {
     required: &[&["account", "card"], &["amount"]],
     weighty: &["life_cycle", "step", "reference", "currency", "type", "hold"],
-    optional: &["sent_at", "trace", "acquirer", "terminal", "retrieval_number", "merchant", "category"],
+    optional: &[
+        "sent_at",
+        "trace",
+        "acquirer",
+        "terminal",
+        "retrieval_number",
+        "merchant",
+        "merchant_name",
+        "category",
+    ],
 };
 
 /// The columns that may have more digits than a spreadsheet shows.
@@ -83,11 +93,11 @@ pub struct Row {
 
 impl Row {
     /// The request that posts it, with its [tag](Event::tag_in).
-    pub fn order(&self, account: AccountId, tag: u32) -> Order {
+    pub fn order(&self, account: AccountId, card: Option<CardId>, tag: u32) -> Order {
         let buffer = &mut [0; _];
         let request = self.event.request(account, self.purchase, buffer);
         let payload = &[request.payload, &tag.to_le_bytes()].concat();
-        let annotations = Annotations { is_row: self.names_hold, ..self.annotations.get() };
+        let annotations = Annotations { card, is_row: self.names_hold, ..self.annotations.get() };
         Order::copy_of(types::Request { payload, ..request }.annotate(&annotations, &mut Vec::new()))
     }
 
@@ -196,7 +206,7 @@ impl<R: Read> Rows<R> {
             "step" => value.len() == "P01".len(),
             "reference" => value.len() == MOST_REFERENCE_BYTES,
             "hold" | "life_cycle" => is_whole_id(value),
-            "merchant" | "category" | "retrieval_number" => true,
+            "merchant" | "merchant_name" | "category" | "retrieval_number" => true,
             // These quote a message, which only a row without an ID does.
             _ => !self.records.field("life_cycle").is_empty(),
         })
@@ -293,6 +303,9 @@ impl<R: Read> Rows<R> {
             merchant: self
                 .merchant()
                 .or_else(|flaw| if flaw == Flaw::Merchant { Ok("") } else { Err(flaw) })?,
+            merchant_name: &Annotations::fitted_name(&String::from_utf8_lossy(
+                self.records.field("merchant_name"),
+            )),
             ..Annotations::default()
         }))
     }

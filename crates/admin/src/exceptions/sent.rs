@@ -67,8 +67,16 @@ impl Sent {
 }
 
 fn reference_of(annotations: Annotations) -> Annotations {
-    let Annotations { currency, category, retrieval_number, merchant, .. } = annotations;
-    Annotations { currency, category, retrieval_number, merchant, ..Annotations::default() }
+    let Annotations { currency, category, retrieval_number, merchant, merchant_name, card, .. } = annotations;
+    Annotations {
+        currency,
+        category,
+        retrieval_number,
+        merchant,
+        merchant_name,
+        card,
+        ..Annotations::default()
+    }
 }
 
 /// Writes exceptions to the feed that the ledger has not written by itself. Returns for each whether it has been resolved instead.

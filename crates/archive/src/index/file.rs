@@ -9,7 +9,7 @@
 //! neither change a row nor hide one, and neither can another file in this one's place.
 
 use std::mem;
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use bytes::Bytes;
 use client::feed::Change;
@@ -197,6 +197,12 @@ impl IndexFile {
         self.ends.len()
     }
 
+    fn blocks_with(&self, keys: &RangeInclusive<Key>) -> Range<usize> {
+        // The rows of a key may begin in the block before the first that begins with it.
+        let start = self.first_keys.partition_point(|first| first < keys.start()).saturating_sub(1);
+        start..self.first_keys.partition_point(|first| first <= keys.end())
+    }
+
     /// Shows `take` the rows that have one of `keys`, which are sorted, each with the index of the first such key.
     pub fn find(
         &self,
@@ -207,9 +213,7 @@ impl IndexFile {
     ) -> Result<()> {
         let mut wanted: Vec<usize> = Vec::new();
         for &key in keys {
-            let end = self.first_keys.partition_point(|&first| first <= key);
-            // The rows of a key may begin in the block before the first that begins with it.
-            let start = self.first_keys[..end].iter().rposition(|&first| first < key).unwrap_or(0);
+            let Range { start, end } = self.blocks_with(&(key..=key));
             wanted.extend(wanted.last().map_or(start, |&last| start.max(last + 1))..end);
         }
         for some in wanted.chunks(BLOCKS_AT_ONCE) {
@@ -237,11 +241,24 @@ impl IndexFile {
     }
 
     /// The same with their keys.
-    pub fn for_each_row(&self, mut take: impl FnMut(Key, Change)) -> Result<()> {
-        for some in Vec::from_iter(0..self.blocks()).chunks(BLOCKS_AT_ONCE) {
+    pub fn for_each_row(&self, take: impl FnMut(Key, Change)) -> Result<()> {
+        self.for_each_within(&(Key(0)..=Key(u64::MAX)), Deadline::NEVER, take)
+    }
+
+    /// The same for the rows with these `keys`.
+    pub fn for_each_within(
+        &self,
+        keys: &RangeInclusive<Key>,
+        deadline: Deadline,
+        mut take: impl FnMut(Key, Change),
+    ) -> Result<()> {
+        for some in Vec::from_iter(self.blocks_with(keys)).chunks(BLOCKS_AT_ONCE) {
+            deadline.check()?;
             for mut block in self.read(some)? {
                 while let Some(row) = block.next_row().map_err(damaged(&self.name))? {
-                    take(row.head.key, row.change().map_err(damaged(&self.name))?);
+                    if keys.contains(&row.head.key) {
+                        take(row.head.key, row.change().map_err(damaged(&self.name))?);
+                    }
                 }
             }
         }

@@ -11,7 +11,7 @@ mod file;
 mod merge;
 mod row;
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use client::feed::Change;
 use types::{AccountId, Kind, RequestId, UnixTime};
@@ -36,6 +36,11 @@ pub struct Key(u64);
 impl Key {
     pub fn of(account: AccountId, id: RequestId) -> Self {
         Self(id.millis() << 16 | xxh3_64_with_seed(&id.0.to_le_bytes(), account.0) >> 48)
+    }
+
+    /// The keys of all IDs of this one's millisecond, whatever their accounts.
+    pub fn all_near(id: RequestId) -> RangeInclusive<Self> {
+        Self(id.millis() << 16)..=Self(id.millis() << 16 | u64::from(u16::MAX))
     }
 
     pub fn millis(self) -> u64 {

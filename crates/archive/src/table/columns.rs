@@ -6,8 +6,8 @@ use std::ops::Deref;
 use client::feed::{Change, FeedPosition};
 use types::feed::Detail;
 use types::{
-    AccountId, Annotations, Currency, EncodedAnnotations, Event, Kind, Outcome, Reader, RequestId, Slot,
-    UnixTime,
+    AccountId, Annotations, CardId, Currency, EncodedAnnotations, Event, Kind, Outcome, Reader, RequestId,
+    Slot, UnixTime,
 };
 
 pub struct Column {
@@ -23,7 +23,7 @@ impl Column {
     }
 }
 
-/// A change whose annotations have been decoded, as seven columns need them.
+/// A change whose annotations have been decoded, as many columns need them.
 pub struct Row<'a> {
     change: &'a Change,
     annotations: Annotations<'a>,
@@ -208,9 +208,15 @@ pub const COLUMNS: &[Column] = &[
         declaration: "optional int64 _ (INTEGER(64, false))",
         field: Field::Account(|it| it.counterparty()),
     },
+    text!(merchant_name),
+    Column {
+        name: "card",
+        declaration: "optional fixed_len_byte_array(16) _",
+        field: Field::Id(|it| it.annotations.card.map(|card| RequestId(card.0)), set_card),
+    },
 ];
-/// The runs of formats 2, 3, 4, and 5 and 6 have only so many of them, and the first runs of format 7 lack the last.
-pub const EARLIER_COLUMNS: [usize; 5] = [19, 21, 22, WALL, WALL + 1];
+/// The runs of formats 2, 3, 4, and 5 and 6 have only so many of them, and early runs of format 7 lack the last two or three.
+pub const EARLIER_COLUMNS: [usize; 6] = [19, 21, 22, WALL, WALL + 1, WALL + 2];
 
 fn event_of(change: &Change) -> Option<Event> {
     match change.detail.as_deref()? {
@@ -223,6 +229,11 @@ fn event_of(change: &Change) -> Option<Event> {
 fn set_detail(change: &mut Change, bytes: &[u8]) -> Option<()> {
     change.detail = Some(Box::new(Detail::decode(&mut Reader::new(bytes)).ok()?));
     Some(())
+}
+
+fn set_card(change: &mut Change, RequestId(card): RequestId) {
+    change.annotations =
+        EncodedAnnotations::new(&Annotations { card: Some(CardId(card)), ..change.annotations() });
 }
 
 fn set_repeat(change: &mut Change, flag: u64) {

@@ -12,7 +12,7 @@ use types::{Malformed, Reader, RequestId};
 use super::columns::{Column, Field};
 use super::thrift::{Value, signed_varint, varint};
 
-/// A page of the longest texts takes 70 KB, and a dictionary of every category 260 KB.
+/// A page of the longest texts takes 130 KB, and a dictionary of every category 260 KB.
 const MOST_PAGE_BYTES: usize = 1 << 20;
 const WRONG: Malformed = Malformed("a page makes no sense");
 

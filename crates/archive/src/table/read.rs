@@ -24,8 +24,8 @@ use crate::{ArchiveError, Result};
 const TAIL_GUESS_BYTES: u64 = 96 << 10;
 /// Enough for those of a run of 100 million changes.
 const MOST_TAIL_BYTES: usize = 8 << 20;
-/// A whole group of the longest changes takes about 40 MB.
-const MOST_FETCHED_BYTES: u64 = 64 << 20;
+/// A whole group of the longest changes takes about 60 MB.
+const MOST_FETCHED_BYTES: u64 = 96 << 20;
 /// How many changes one account may have under one ID. A request and its reversals are a handful.
 pub const MOST_NAMESAKES: usize = 1 << 16;
 

@@ -17,7 +17,7 @@ use crate::progress::Progress;
 #[derive(Debug, clap::Args)]
 #[command(
     after_help = "The header names the columns: account or card, amount, currency, life_cycle, step and reference, and \
-    any of type, retrieval_number, merchant and category. A row for a plain hold has `hold` instead of life_cycle. \
+    any of type, retrieval_number, merchant, merchant_name and category. A row for a plain hold has `hold` instead of life_cycle. \
     After an interruption or a correction, run the whole file again: no row is posted twice. It exits with 1 \
     if any row has become an exception."
 )]

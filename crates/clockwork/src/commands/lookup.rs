@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use archive::{Archive, Change, Coverage, FeedPosition, Query, format_time, parse_time};
 use client::feed::Sources;
-use edge::http::Id;
+use edge::http::{Card, Id};
 use serde_json::json;
 use tls::Role;
 use types::{AccountId, Annotations, ClusterId, Kind, RequestId, UnixTime};
@@ -26,9 +26,9 @@ pub struct Args {
     /// The folder or s3://BUCKET/PREFIX that `clockwork archive` writes [default: `archive` in the cluster file]
     #[arg(long, value_name = "DIR", env = "CLOCKWORK_ARCHIVE")]
     archive: Option<String>,
-    /// The account's number
-    #[arg(long)]
-    account: u64,
+    /// The account's number. With --id alone, every account is searched
+    #[arg(long, required_unless_present = "id")]
+    account: Option<u64>,
     /// Show the request with this ID and its reversals, instead of a page of transactions
     #[arg(long, value_parser = parse_id, conflicts_with_all = ["from", "until", "before", "limit"])]
     id: Option<RequestId>,
@@ -41,6 +41,9 @@ pub struct Args {
     /// Show the page that begins here, as the previous page says
     #[arg(long, value_name = "POSITION")]
     before: Option<FeedPosition>,
+    /// Wait up to 3 s for the archive to have the answer with this slot
+    #[arg(long, value_name = "SLOT")]
+    through: Option<FeedPosition>,
     /// The most transactions on the page, newest first [default: 100]
     #[arg(long, value_name = "N")]
     limit: Option<usize>,
@@ -50,14 +53,22 @@ pub struct Args {
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    let (archive, account) =
-        (Archive::at(args.cluster.archive(args.archive.as_ref(), "--archive")?), AccountId(args.account));
+    let archive = Archive::at(args.cluster.archive(args.archive.as_ref(), "--archive")?);
+    args.through.map(|through| archive.wait_for(through.slot)).transpose()?;
     let is_confirmed = ask_cluster_about(&archive, &args.cluster)?;
+    let account = args.account.map(AccountId);
     if let Some(id) = args.id {
-        let history = archive.history(account, id)?;
-        args.show(&history.changes, None, history.coverage, is_confirmed);
-        return Ok(if history.changes.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS });
+        let (changes, coverage) = archive.read(|view| {
+            let (coverage, mut changes) = (view.coverage()?, Vec::new());
+            for account in account.map_or_else(|| view.accounts_with(id), |it| Ok(vec![it]))? {
+                changes.extend(view.history(account, id, coverage)?.changes);
+            }
+            Ok((changes, coverage))
+        })?;
+        args.show(&changes, None, coverage, is_confirmed);
+        return Ok(if changes.is_empty() { ExitCode::FAILURE } else { ExitCode::SUCCESS });
     }
+    let account = account.expect("it is required without an ID");
     let query = Query::new(args.from, args.until, args.before, args.limit);
     let page =
         archive.transactions(account, &query.map_err(|advice| anyhow::anyhow!("--limit: {advice}"))?)?;
@@ -94,7 +105,11 @@ impl Args {
         }
         if changes.is_empty() {
             say!("Found nothing.");
-        } else {
+        }
+        for changes in changes.chunk_by(|one, next| one.account == next.account) {
+            if self.account.is_none() {
+                say!("Account {}", changes[0].account.0);
+            }
             say!(
                 "{}",
                 table(
@@ -120,9 +135,12 @@ impl Args {
 }
 
 fn row(change: &Change) -> [String; 8] {
-    let Annotations { retrieval_number, merchant, author, on_behalf_of, .. } = change.annotations();
+    let Annotations { retrieval_number, merchant, merchant_name, card, author, on_behalf_of, .. } =
+        change.annotations();
     let direction = if change.kind == Kind::DELIVER { "from" } else { "to" };
-    let other = change.counterparty().map(|it| format!("{direction} {} ", it.0)).unwrap_or_default();
+    let other = change.counterparty().map(|it| format!("{direction} {}", it.0)).unwrap_or_default();
+    let card = card.map(|it| format!("card {}", Card(it))).unwrap_or_default();
+    let reference = [&other, retrieval_number, merchant, merchant_name, &card];
     [
         format_time(change.wall),
         Id(change.id).to_string(),
@@ -130,7 +148,7 @@ fn row(change: &Change) -> [String; 8] {
         change.outcome_name().into(),
         change.amount.to_string(),
         change.balance.to_string(),
-        format!("{other}{retrieval_number} {merchant}").trim().into(),
+        Vec::from_iter(reference.into_iter().filter(|it| !it.is_empty())).join(" "),
         if on_behalf_of.is_empty() { author.into() } else { format!("{author} for {on_behalf_of}") },
     ]
 }

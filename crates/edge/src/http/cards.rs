@@ -173,7 +173,7 @@ async fn place_hold_by_card(caller: Caller, card: Card, id: Key, Body(body): Bod
 async fn pay(caller: &Caller, card: Card, payment: impl FnOnce(Account) -> Operation) -> Answer {
     match find_by_id(caller, card.0).await {
         Ok(linked) => {
-            let order = payment(Account(linked.account.0)).order(linked.is_blocked);
+            let order = payment(Account(linked.account.0)).by_card(card.0, linked.is_blocked);
             ask(caller, order).await.on_account(linked.account)
         }
         Err(refusal) => Answer::new(Kind::READ_CARD, Reply::Refused(refusal)),

@@ -145,7 +145,7 @@ async fn event_by_card(
 ) -> Answer {
     let refusal = match find_by_id(&caller, card).await {
         Ok(linked) => {
-            let order = body.on(Account(linked.account.0), id).order(linked.is_blocked);
+            let order = body.on(Account(linked.account.0), id).by_card(card, linked.is_blocked);
             return ask(&caller, order).await.on_account(linked.account);
         }
         Err(refusal) => refusal,

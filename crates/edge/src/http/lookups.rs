@@ -1,18 +1,15 @@
 //! The paths that the archive answers. The doc comments here are the OpenAPI document's text.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use archive::{Change, FeedPosition, History, Query, format_time};
+use archive::{Change, FeedPosition, History, Query, View, format_time};
 use axum::Json;
 use axum::extract::FromRequestParts;
 use axum::http::StatusCode;
 use axum::http::request::Parts;
-use client::Reply;
 use serde::{Deserialize, Serialize};
 use time::OffsetDateTime;
 use time::format_description::well_known::Rfc3339;
-use tokio::time::{Instant, sleep};
 use types::{AccountId, Annotations, Kind, Outcome, RequestId, Slot, UnixTime};
 use utoipa::openapi::schema::{AnyOf, KnownFormat, Object, Schema, SchemaFormat, Type};
 use utoipa::{IntoParams, ToSchema};
@@ -22,19 +19,20 @@ use utoipa_axum::routes;
 use super::answer::{Integer, integer};
 use super::input::{NoBody, QueryText, from_path};
 use super::value::{Account, Balance, Bounds};
-use super::{Id, Problem};
+use super::waiting::{look_for_id, look_until, present_slot};
+use super::{Card, Id, Problem};
 use crate::archived::{Archived, Unanswered};
 use crate::caller::Caller;
-use crate::order::Order;
 
-/// A request is usually decided within this long of the time in its key. Until the archive is past that, a lookup that
-/// misses waits for the archive to catch up, so that a caller who has an answer is not told that there was none.
-const USUAL_DELAY_MILLIS: u64 = 60_000;
-const LONGEST_WAIT: Duration = Duration::from_secs(3);
-const BETWEEN_LOOKS: Duration = Duration::from_millis(100);
+const NOT_FOUND: &str = "`not_found`: the archive has no such request, up to the time in `detail`. \
+                         `invalid`: this edge has no archive.";
+const BEHIND: &str = "The archive cannot be read, or is too far behind. Try again.";
 
 pub fn all() -> OpenApiRouter {
-    OpenApiRouter::new().routes(routes!(find_authorization)).routes(routes!(list_transactions))
+    OpenApiRouter::new()
+        .routes(routes!(find_authorization))
+        .routes(routes!(search_authorizations))
+        .routes(routes!(list_transactions))
 }
 
 /// One change to an account, as the feed has it.
@@ -89,6 +87,14 @@ struct Transaction {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     merchant: Option<String>,
+    /// The merchant's name for the cardholder.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    merchant_name: Option<String>,
+    /// The ID of the card that paid.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    card: Option<String>,
     /// The certificate that sent it, if it is an issuer's request, cannot be declined, or came late.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -101,8 +107,17 @@ struct Transaction {
 
 impl From<&Change> for Transaction {
     fn from(change: &Change) -> Self {
-        let Annotations { currency, category, retrieval_number, merchant, author, on_behalf_of, .. } =
-            change.annotations();
+        let Annotations {
+            currency,
+            category,
+            retrieval_number,
+            merchant,
+            merchant_name,
+            card,
+            author,
+            on_behalf_of,
+            ..
+        } = change.annotations();
         let given = |text: &str| (!text.is_empty()).then(|| text.into());
         Self {
             id: Id(change.id).to_string(),
@@ -124,6 +139,8 @@ impl From<&Change> for Transaction {
             category: category.map(|code| format!("{code:04}")),
             retrieval_number: given(retrieval_number),
             merchant: given(merchant),
+            merchant_name: given(merchant_name),
+            card: card.map(|card| Card(card).to_string()),
             author: given(author),
             on_behalf_of: given(on_behalf_of),
         }
@@ -165,6 +182,20 @@ struct Authorization {
     archive: Coverage,
 }
 
+/// A request that was found by its key alone.
+#[derive(Debug, Serialize, ToSchema)]
+struct Namesake {
+    account: Integer,
+    #[serde(flatten)]
+    found: Authorization,
+}
+
+#[derive(Debug, Serialize, ToSchema)]
+struct Namesakes {
+    /// One for each account that has the key.
+    authorizations: Vec<Namesake>,
+}
+
 #[derive(Debug, Serialize, ToSchema)]
 struct Transactions {
     /// Newest first. There may be fewer than `limit`, or none, although another page follows.
@@ -200,6 +231,9 @@ struct Paging {
     /// The `next` of the previous page.
     #[param(schema_with = position_schema)]
     before: Option<String>,
+    /// The `slot` of an answer that the list must include, or `now` for every answer so far.
+    #[param(schema_with = through_schema)]
+    through: Option<String>,
     /// The most that the page may have. The default is 100.
     #[param(nullable = false, minimum = 1, maximum = 1000)]
     limit: Option<usize>,
@@ -217,6 +251,11 @@ fn position_schema() -> Object {
     Object::builder().schema_type(Type::String).pattern(Some(pattern)).build()
 }
 
+fn through_schema() -> Schema {
+    let now = Object::builder().schema_type(Type::String).enum_values(Some(["now"]));
+    AnyOf::builder().item(position_schema()).item(now).into()
+}
+
 /// A time outside the ledger's range is before or after every change.
 fn parse_time(text: &str) -> Result<UnixTime, &'static str> {
     let parse = |text: &str| OffsetDateTime::parse(text, &Rfc3339);
@@ -227,22 +266,33 @@ fn parse_time(text: &str) -> Result<UnixTime, &'static str> {
 }
 
 impl Paging {
-    fn parse(text: &str) -> Result<Query, Problem> {
-        let Self { from, until, before, limit } =
+    /// The query, and the slot that the archive must have reached.
+    fn parse(text: &str) -> Result<(Query, Option<Slot>), Problem> {
+        let Self { from, until, before, through, limit } =
             serde_urlencoded::from_str(text).map_err(|error| Problem::malformed("query", error))?;
         let time = |name, text: Option<String>| {
             text.map(|text| parse_time(&text).map_err(|advice| Problem::malformed(name, advice))).transpose()
         };
         let before = before.map(|text| text.parse::<FeedPosition>()).transpose();
         let before = before.map_err(|_| Problem::malformed("before", "give the `next` of a page"))?;
-        Query::new(time("from", from)?, time("until", until)?, before, limit)
-            .map_err(|advice| Problem::malformed("limit", advice))
+        let through = through.map(|text| match text.as_str() {
+            "now" => Ok(Slot::NEVER),
+            _ => text.parse().map(|it: FeedPosition| it.slot),
+        });
+        let through = through.transpose();
+        let through =
+            through.map_err(|_| Problem::malformed("through", "give the `slot` of an answer, or `now`"))?;
+        let query = Query::new(time("from", from)?, time("until", until)?, before, limit);
+        Ok((query.map_err(|advice| Problem::malformed("limit", advice))?, through))
     }
 }
 
 impl From<Unanswered> for Problem {
     fn from(unanswered: Unanswered) -> Self {
-        Self::of(unanswered.outcome()).saying(unanswered.to_string())
+        match unanswered {
+            Unanswered::Ambiguous => Self::new(StatusCode::CONFLICT, unanswered.to_string()),
+            _ => Self::of(unanswered.outcome()).saying(unanswered.to_string()),
+        }
     }
 }
 
@@ -268,15 +318,8 @@ fn archive_for(caller: &Caller, kind: Kind) -> Result<&Arc<Archived>, Problem> {
     params(Account, ("id" = inline(Id), Path, description = "The request's key.")),
     responses(
         (status = 200, description = "The request was decided.", body = Authorization),
-        (
-            status = 404, body = Problem, content_type = "application/problem+json",
-            description = "`not_found`: the archive has no such request, up to the time in `detail`. \
-                           `invalid`: this edge has no archive."
-        ),
-        (
-            status = 503, body = Problem, content_type = "application/problem+json",
-            description = "The archive cannot be read, or is too far behind. Try again."
-        )
+        (status = 404, body = Problem, content_type = "application/problem+json", description = NOT_FOUND),
+        (status = 503, body = Problem, content_type = "application/problem+json", description = BEHIND)
     )
 )]
 async fn find_authorization(
@@ -286,21 +329,56 @@ async fn find_authorization(
     _: NoBody,
 ) -> Result<Json<Authorization>, Problem> {
     let history = current_history(&caller, AccountId(account), id).await?;
-    let Some(first) = history.original() else {
-        let through = format_time(history.coverage.through.time);
-        let since = history.coverage.since.filter(|_| history.coverage.begins_too_late_for(id));
-        return Err(Problem::not_found(match since.map(format_time) {
-            Some(since) => {
-                format!("none was decided from {since} to {through}, and the archive may lack earlier ones")
-            }
-            None => format!("none was decided up to {through}"),
-        }));
-    };
+    authorization(&caller, &history)?.map(Json).ok_or_else(|| none_decided(id, history.coverage))
+}
+
+/// Find a request by its key alone
+///
+/// A key counts only within its account, so several accounts may have it. It waits for a recent key as the lookup on an account does.
+#[utoipa::path(
+    get, path = "/v1/authorizations/{id}", tag = "issuer",
+    params(("id" = inline(Id), Path, description = "The request's key.")),
+    responses(
+        (status = 200, description = "The requests with this key.", body = Namesakes),
+        (status = 404, body = Problem, content_type = "application/problem+json", description = NOT_FOUND),
+        (
+            status = 409, body = Problem, content_type = "application/problem+json",
+            description = "Over 100 accounts have this key. Name the account."
+        ),
+        (status = 503, body = Problem, content_type = "application/problem+json", description = BEHIND)
+    )
+)]
+async fn search_authorizations(
+    caller: Caller,
+    Named(Id(id)): Named,
+    _: NoBody,
+) -> Result<Json<Namesakes>, Problem> {
+    let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
+    let search = move |view: &View| Ok((view.accounts_with(id)?, view.coverage()?));
+    let look = || archive.look(caller.share(), move |archive| archive.read(search));
+    // Positions follow real time across shards too, so a read of any account comes after every answer.
+    let (accounts, coverage) = look_for_id(&caller, AccountId(0), id, look, |it| !it.is_empty()).await?;
+    let mut authorizations = Vec::new();
+    // Each account's shard must confirm what is shown of it.
+    for account in accounts {
+        let found = authorization(&caller, &current_history(&caller, account, id).await?)?;
+        authorizations.extend(found.map(|found| Namesake { account: integer(account.0), found }));
+    }
+    if authorizations.is_empty() {
+        Err(none_decided(id, coverage))
+    } else {
+        Ok(Json(Namesakes { authorizations }))
+    }
+}
+
+/// `None` if the history has no first decision.
+fn authorization(caller: &Caller, history: &History) -> Result<Option<Authorization>, Problem> {
+    let Some(first) = history.original() else { return Ok(None) };
     let may_see = |change: &&Change| caller.may_request(change.kind_to_permit());
     if !may_see(&first) {
         return Err(Problem::of(Outcome::FORBIDDEN));
     }
-    Ok(Json(Authorization {
+    Ok(Some(Authorization {
         first: (&history.as_it_stands(first)).into(),
         reversed: history.is_reversed(),
         reversals: history.reversals().filter(may_see).map(Transaction::from).collect(),
@@ -308,38 +386,33 @@ async fn find_authorization(
     }))
 }
 
+fn none_decided(id: RequestId, coverage: archive::Coverage) -> Problem {
+    let through = format_time(coverage.through.time);
+    Problem::not_found(match coverage.since.filter(|_| coverage.begins_too_late_for(id)).map(format_time) {
+        Some(since) => {
+            format!("none was decided from {since} to {through}, and the archive may lack earlier ones")
+        }
+        None => format!("none was decided up to {through}"),
+    })
+}
+
 /// What the archive has under `id`, once it has the request or has got far enough to say that there was none.
 async fn current_history(caller: &Caller, account: AccountId, id: RequestId) -> Result<History, Problem> {
     let archive = archive_for(caller, Kind::AUTHORIZE)?;
-    let look = || caller.look_up(archive, account, move |view, coverage| view.history(account, id, coverage));
-    let (mut history, deadline) = (look().await?, Instant::now() + LONGEST_WAIT);
-    if history.original().is_some()
-        || history.coverage.through.time.millis() > id.millis() + USUAL_DELAY_MILLIS
-    {
-        return Ok(history);
-    }
-    // Whatever has been answered for this account has an earlier position than a read that is sent now.
-    let Reply::Decided(read) = caller.send(Order::read(Kind::READ, account).request()).await else {
-        return Err(Problem::of(Outcome::UNAVAILABLE));
-    };
-    while history.original().is_none() && history.coverage.through.slot < read.position.slot {
-        if Instant::now() >= deadline {
-            let through = format_time(history.coverage.through.time);
-            let detail = format!("the archive has only reached {through}; try again");
-            return Err(Problem::of(Outcome::ARCHIVE_BEHIND).saying(detail));
-        }
-        sleep(BETWEEN_LOOKS).await;
-        history = look().await?;
-    }
-    Ok(history)
+    let find = move |view: &View, coverage| Ok((view.history(account, id, coverage)?, coverage));
+    let look = || caller.look_up(archive, account, find);
+    Ok(look_for_id(caller, account, id, look, |history| history.original().is_some()).await?.0)
 }
 
 /// List an account's transactions, newest first
 ///
-/// The archive answers, and is a second or two behind the ledger. Declines are listed too.
+/// The archive answers, and is a second or two behind the ledger. With `through` the call waits up to 3 s for it. Declines are listed too.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/transactions", tag = "issuer", params(Account, Paging),
-    responses((status = 200, description = "One page.", body = Transactions))
+    responses(
+        (status = 200, description = "One page.", body = Transactions),
+        (status = 503, body = Problem, content_type = "application/problem+json", description = BEHIND)
+    )
 )]
 async fn list_transactions(
     QueryText(text): QueryText,
@@ -347,12 +420,18 @@ async fn list_transactions(
     Account(account): Account,
     _: NoBody,
 ) -> Result<Json<Transactions>, Problem> {
-    let query = Paging::parse(&text)?;
+    let (query, through) = Paging::parse(&text)?;
     let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
     let account = AccountId(account);
-    let page = caller
-        .look_up(archive, account, move |view, coverage| view.transactions(account, &query, coverage))
-        .await?;
+    let through = match through {
+        Some(slot) => present_slot(&caller, account).await?.min(slot),
+        None => Slot(0),
+    };
+    let list = move |view: &View, coverage: archive::Coverage| {
+        let page = (coverage.through.slot >= through).then(|| view.transactions(account, &query, coverage));
+        Ok((page.transpose()?, coverage))
+    };
+    let page = look_until(|| caller.look_up(archive, account, list.clone()), |page, _| page).await?;
     Ok(Json(Transactions {
         transactions: page.changes.iter().map(Transaction::from).collect(),
         next: page.next.map(|position| position.to_string()),

@@ -20,6 +20,7 @@ mod reference;
 mod routes;
 mod unread;
 mod value;
+mod waiting;
 
 use std::convert::Infallible;
 use std::net::Ipv4Addr;

@@ -1,7 +1,7 @@
 //! Everything that a caller can ask for, as a batch spells it.
 
 use serde::{Deserialize, Deserializer};
-use types::{AccountId, Annotations, Instruction, Kind};
+use types::{AccountId, Annotations, CardId, Instruction, Kind};
 use utoipa::ToSchema;
 
 use super::events::{Class, StepName};
@@ -284,14 +284,15 @@ impl Operation {
     }
 
     /// Its request, made with a card that may be blocked.
-    pub(super) fn order(&self, is_card_blocked: bool) -> Order {
-        self.without_annotations().annotated(&Annotations { is_card_blocked, ..self.annotations() })
+    pub(super) fn by_card(&self, card: CardId, is_card_blocked: bool) -> Order {
+        let annotations = Annotations { card: Some(card), is_card_blocked, ..self.annotations() };
+        self.without_annotations().annotated(&annotations)
     }
 }
 
 impl From<Operation> for Order {
     fn from(operation: Operation) -> Self {
-        operation.order(false)
+        operation.without_annotations().annotated(&operation.annotations())
     }
 }
 

@@ -19,6 +19,9 @@ pub struct Reference {
     #[serde(default)]
     #[schema(max_length = 15, pattern = "^[ -~]*$")]
     merchant: String,
+    /// The merchant's name as the cardholder should see it, in any script. What goes beyond 120 bytes is cut off.
+    #[serde(default)]
+    merchant_name: String,
     category: Option<Category>,
 }
 
@@ -29,6 +32,7 @@ impl Reference {
             currency: currency.map(Into::into),
             retrieval_number: &self.retrieval_number,
             merchant: &self.merchant,
+            merchant_name: &self.merchant_name,
             category: self.category.map(|category| category.0),
             ..Annotations::default()
         }
@@ -42,7 +46,8 @@ struct Unchecked(#[serde(deserialize_with = "Reference::deserialize")] Reference
 
 impl<'de> Deserialize<'de> for Reference {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        let JsonObject(Unchecked(reference)) = JsonObject::deserialize(deserializer)?;
+        let JsonObject(Unchecked(mut reference)) = JsonObject::deserialize(deserializer)?;
+        reference.merchant_name = Annotations::fitted_name(&reference.merchant_name);
         if reference.annotations(None).is_valid() {
             return Ok(reference);
         }

@@ -115,12 +115,12 @@ async fn perform(task: &Task, caller: &Caller) -> Ending {
     if let Deed::Report(_) = task.deed {
         caller.count_malformed();
     }
-    let card = match find_card(task, caller).await {
-        Ok(FoundCard { link: Some(card), .. }) => card,
+    let (id, card) = match find_card(task, caller).await {
+        Ok(FoundCard { id, link: Some(card) }) => (caller.cards().map(|_| id), card),
         Ok(FoundCard { id, link: None }) => return refuse_unknown_card(task, id, caller).await.into(),
         Err(refusal) => return Reply::Refused(refusal).into(),
     };
-    let order = task.order(card, || caller.client().new_id());
+    let order = task.order(id, card, || caller.client().new_id());
     if let Deed::Report(exception) = &task.deed {
         return exceptions::record(caller, &order, exception.reason).await.into();
     }

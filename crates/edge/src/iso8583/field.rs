@@ -52,6 +52,8 @@ impl Field {
     pub const TERMINAL: Self = Self(41);
     /// The card acceptor's ID.
     pub const MERCHANT: Self = Self(42);
+    /// The card acceptor's name and location.
+    pub const MERCHANT_NAME: Self = Self(43);
     /// Additional response data.
     pub const REASON: Self = Self(44);
     /// The currency of the amount.

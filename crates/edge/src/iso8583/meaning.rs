@@ -60,7 +60,7 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
     };
     let may_be_less = matches!(deed, Deed::Apply(Event { up_to: true, .. }));
     let least_part = if may_be_less { Price::of(message)?.least_part() } else { 0 };
-    let annotations = EncodedAnnotations::new(&Annotations { currency, least_part, ..reference(message) });
+    let annotations = with_reference(message, Annotations { currency, least_part, ..Annotations::default() });
     Ok(Some(Task { card: Some(card), purchase, deed, annotations }))
 }
 
@@ -106,7 +106,7 @@ pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option
         card: None,
         note: format!("{:04}{name}: {objection}", message_type.0),
     };
-    let annotations = EncodedAnnotations::new(&Annotations { currency, ..reference(shown) });
+    let annotations = with_reference(shown, Annotations { currency, ..Annotations::default() });
     Some(Task { card: card(message).ok(), purchase, deed: Deed::Report(exception), annotations })
 }
 
@@ -220,15 +220,17 @@ fn card(message: &Message) -> Result<u64, Objection> {
 }
 
 /// A reference only describes a payment, so a part that the ledger would not take is left out, and declines nothing.
-fn reference(message: &Message) -> Annotations<'_> {
+fn with_reference(message: &Message, terms: Annotations) -> EncodedAnnotations {
     let text = |field| {
         let text = message.get(field).filter(|text| text.iter().all(|byte| (b' '..=b'~').contains(byte)));
         text.and_then(|text| str::from_utf8(text.trim_ascii()).ok()).unwrap_or_default()
     };
-    Annotations {
+    let name = String::from_utf8_lossy(message.get(Field::MERCHANT_NAME).unwrap_or_default());
+    EncodedAnnotations::new(&Annotations {
         retrieval_number: text(Field::RETRIEVAL_NUMBER),
         merchant: text(Field::MERCHANT),
+        merchant_name: &Annotations::fitted_name(&name),
         category: message.number(Field::CATEGORY).ok().map(|category| category as u16),
-        ..Annotations::default()
-    }
+        ..terms
+    })
 }

@@ -1,7 +1,8 @@
 //! What one message wants of the ledger, which is always one request.
 
 use types::{
-    Annotations, EncodedAnnotations, Event, Exception, Instruction, Kind, LinkedCard, Outcome, RequestId,
+    Annotations, CardId, EncodedAnnotations, Event, Exception, Instruction, Kind, LinkedCard, Outcome,
+    RequestId,
 };
 
 use crate::Order;
@@ -33,16 +34,16 @@ pub enum Deed {
 }
 
 impl Task {
-    /// Its request, on the account of `card`.
-    pub fn order(&self, card: LinkedCard, new_id: impl FnOnce() -> RequestId) -> Order {
-        let account = card.account;
+    /// Its request, on the account to which `link` leads. An edge without a card key has no ID for the `card`.
+    pub fn order(&self, card: Option<CardId>, link: LinkedCard, new_id: impl FnOnce() -> RequestId) -> Order {
+        let account = link.account;
         let order = match &self.deed {
             Deed::Inquire => return Order::read(Kind::READ_FULL_SUMMARY, account),
             Deed::Verify(id) => Order::instruct(account, id.unwrap_or_else(new_id), Instruction::Verify),
             Deed::Apply(event) => Order::event(account, self.purchase, event),
             Deed::Report(exception) => Order::exception(account, self.purchase, exception),
         };
-        order.annotated(&Annotations { is_card_blocked: card.is_blocked, ..self.annotations.get() })
+        order.annotated(&Annotations { card, is_card_blocked: link.is_blocked, ..self.annotations.get() })
     }
 
     /// What a person must see if its card leads to no account.

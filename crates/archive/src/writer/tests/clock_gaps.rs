@@ -47,6 +47,21 @@ fn finalized() -> Rig {
 }
 
 #[test]
+fn a_finalized_archive_keeps_each_card_and_the_longest_name() {
+    let (mut rig, name) = (finalized(), "é".repeat(Annotations::MAX_MERCHANT_NAME_BYTES / 2));
+    let mut steps = SHARDS.map(|shard| rig.step(shard, 600));
+    for (index, change) in steps.iter_mut().flat_map(|step| &mut step.changes).enumerate() {
+        let card = [None, Some(0), Some(u128::MAX - index as u128)][index % 3].map(types::CardId);
+        let merchant_name = ["", &name][index % 2];
+        change.annotations =
+            EncodedAnnotations::new(&Annotations { card, merchant_name, ..change.annotations() });
+        rig.expected.push(change.clone());
+    }
+    rig.work().add(stage(&rig.work(), steps)).unwrap();
+    rig.check_closed();
+}
+
+#[test]
 fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
     let mut rig = finalized();
     rig.add_ahead(Duration::ZERO, 0);

@@ -248,6 +248,11 @@ impl Rig {
             let is_part = |it: &&Change| (it.id == id || it.hold == Some(id)) && it.kind != Kind::EXCEPTION;
             assert!(record.iter().eq(of_account(account).filter(is_part)), "{record:?}");
         }
+        for &(_, id) in keys.iter().step_by(3) {
+            let having = all.iter().filter(|it| it.id == id && it.kind != Kind::EXCEPTION);
+            let accounts = std::collections::BTreeSet::from_iter(having.map(|it| it.account));
+            assert_eq!(archive.read(|view| view.accounts_with(id)).unwrap(), Vec::from_iter(accounts));
+        }
         let [from, until] = [1, 2].map(|third| all[all.len() * third / 3].time);
         for account in ACCOUNTS.into_iter().chain([2, all[0].account.0]).map(AccountId) {
             assert!(all_pages(archive, account, None, None, limit).iter().eq(of_account(account).rev()));

@@ -175,6 +175,9 @@ pub struct Reference {
     /// The merchant's ID, of up to 15 characters, for the feed
     #[arg(long, value_name = "TEXT")]
     merchant: Option<String>,
+    /// The merchant's name as the cardholder should see it, for the feed
+    #[arg(long, value_name = "TEXT", value_parser = |name: &str| anyhow::Ok(Annotations::fitted_name(name)))]
+    merchant_name: Option<String>,
     /// The merchant category code, for the feed
     #[arg(long, value_name = "CODE", value_parser = clap::value_parser!(u16).range(..=9_999))]
     category: Option<u16>,
@@ -228,6 +231,7 @@ impl Reference {
             currency,
             retrieval_number: self.retrieval_number.as_deref().unwrap_or_default(),
             merchant: self.merchant.as_deref().unwrap_or_default(),
+            merchant_name: self.merchant_name.as_deref().unwrap_or_default(),
             category: self.category,
             ..Annotations::default()
         }
