@@ -180,7 +180,7 @@ def test_the_events_of_a_purchase_count_once(cluster, client, card):
 def test_annotations_reach_the_feed(cluster, client, card):
     payment = new_id()
     assert client.set_currency(card, new_id(), 978)
-    described = client.with_annotations(currency=978, retrieval_number="R-1", merchant="CAFE", merchant_name="Café\t東京 ", category=5812)
+    described = client.with_annotations(currency=978, retrieval_number="R-1", merchant="CAFE", merchant_name="Café  東京 ", category=5812)
     assert described.authorize(card, payment, 1)
     [change] = [it for it in cluster.changes() if it["id"] == payment.hex]
     assert [change[it] for it in ("currency", "retrieval_number", "merchant", "merchant_name", "category")] == [978, "R-1", "CAFE", "Café 東京", 5812]

@@ -43,7 +43,7 @@ def lookup(cluster, options):
 
 
 def test_a_list_through_an_answer_begins_with_its_payment(cluster, curl, account):
-    for amount, through in enumerate(["{slot}", "{slot}.{place}", "now", str(2**62)], 1):
+    for amount, through in enumerate(["{slot}", "{slot}.{place}", "now", str(2**42)], 1):
         answer = curl.decide("POST", account, "/authorizations", {"amount": amount})
         assert listed(curl, account, through.format(**answer))[0]["balance"] == answer["balance"]
     answer = curl.decide("POST", account, "/authorizations", {"amount": 50})

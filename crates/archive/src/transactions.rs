@@ -71,7 +71,9 @@ impl View<'_> {
         let mut runs = NewestFirst::new(self, is_wanted);
         let (began, mut changes, mut searched) = (Instant::now(), Vec::new(), 0);
         let next = loop {
-            let wave: Vec<_> = runs.by_ref().take(THREADS).collect::<Result<_>>()?;
+            // Each wave waits for its slowest run, so a quiet account gets ever longer ones.
+            let length = searched.clamp(THREADS, RUNS_FOR_A_PAGE / 2);
+            let wave: Vec<_> = runs.by_ref().take(length).collect::<Result<_>>()?;
             searched += wave.len();
             let find = |run: &Entry| {
                 // One more than fits tells whether another page follows.

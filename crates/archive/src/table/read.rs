@@ -3,6 +3,7 @@
 //! A bucket is far away, so each step first works out all the bytes that it needs, and fetches them together. Each step
 //! has a bound of its own, whatever sizes the file claims.
 
+use std::cell::OnceCell;
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -10,6 +11,7 @@ use client::feed::{Change, FeedPosition};
 use place::{Place, Tail, Version};
 use types::{AccountId, Malformed, RequestId, UnixTime};
 
+use super::PAGE_ROWS;
 use super::checksums::{Checksums, Opened};
 use super::columns::{self, ACCOUNT, COLUMNS, ID, Key, PLACE, SLOT, TIME};
 use super::metadata::{self, Group, Location};
@@ -129,23 +131,39 @@ impl Table {
         for group in self.groups.iter().rev().filter(|group| may_have(group, account)) {
             deadline.check()?;
             let index = self.read_index(group)?;
-            let rows = index.rows_near(account);
-            // Most runs have nothing, so the other columns wait until these have shown that this one does.
-            let keys = self.read(&index, filter.columns().iter().copied(), rows.clone(), deadline)?;
-            let wanted = rows.zip(keys).rev().filter(|(_, key)| key.account == account && filter.takes(key));
-            let wanted: Vec<_> = wanted.map(|(row, _)| row).take(filter.most() - found.len()).collect();
-            if found.len() + wanted.len() > MOST_NAMESAKES {
-                return Err(ArchiveError::TooMany);
-            }
-            for adjacent in wanted.chunk_by(|row, next| *row == next + 1) {
-                let rows = adjacent[adjacent.len() - 1]..adjacent[0] + 1;
-                found.extend(self.read(&index, 0..group.chunks.len(), rows, deadline)?.into_iter().rev());
+            // A busy account fills many pages, and its newest usually suffice. Twice as many are read each time, as a bucket is far away.
+            let (mut left, mut length) = (self.rows_of(&index, account, deadline)?, PAGE_ROWS);
+            while !left.is_empty() && found.len() < filter.most() {
+                let rows = left.end.saturating_sub(length).max(left.start)..left.end;
+                (left.end, length) = (rows.start, length * 2);
+                let keys = self.read(&index, filter.columns().iter().copied(), rows.clone(), deadline)?;
+                let wanted =
+                    rows.zip(keys).rev().filter(|(_, key)| key.account == account && filter.takes(key));
+                let wanted: Vec<_> = wanted.map(|(row, _)| row).take(filter.most() - found.len()).collect();
+                if found.len() + wanted.len() > MOST_NAMESAKES {
+                    return Err(ArchiveError::TooMany);
+                }
+                for adjacent in wanted.chunk_by(|row, next| *row == next + 1) {
+                    let rows = adjacent[adjacent.len() - 1]..adjacent[0] + 1;
+                    found.extend(self.read(&index, 0..group.chunks.len(), rows, deadline)?.into_iter().rev());
+                }
             }
             if found.len() == filter.most() {
                 break;
             }
         }
         Ok(found)
+    }
+
+    /// The rows of a group that can have `account`. Most runs have none, so only that column is read, and only where the index cannot tell.
+    fn rows_of(&self, index: &Index, account: AccountId, deadline: Deadline) -> Result<Range<usize>> {
+        let near = index.rows_near(account).map_err(damaged(&self.name))?;
+        if near.len() > PAGE_ROWS {
+            return Ok(near);
+        }
+        let rows = self.read(index, [ACCOUNT].into_iter(), near.clone(), deadline)?;
+        let start = rows.partition_point(|row| row.account < account);
+        Ok(near.start + start..near.start + rows.partition_point(|row| row.account <= account))
     }
 
     /// Gives every row to `take`, sorted by account, with only one group in memory at a time.
@@ -189,15 +207,20 @@ impl Table {
         if rows.is_empty() {
             return Ok(Vec::new());
         }
-        let fetched = self.fetch(columns.clone().flat_map(|column| index.byte_ranges(column, &rows)))?;
+        let pages: Vec<_> = columns
+            .clone()
+            .map(|column| index.pages_of(column))
+            .collect::<Result<_, _>>()
+            .map_err(damaged(&self.name))?;
+        let fetched = self.fetch(pages.iter().flat_map(|pages| pages.byte_ranges(&rows)))?;
         let mut changes = vec![columns::blank(); rows.len()];
-        for column in columns {
+        for (column, pages) in columns.zip(pages) {
             let open = |bytes: &_| Page::open(fetched.get(bytes)?, index.group.chunks[column].is_compressed);
-            let dictionary = index.dictionary_of(column).map(|bytes| open(&bytes));
+            let dictionary = pages.dictionary.as_ref().map(open);
             let dictionary = dictionary.transpose().map_err(damaged(&self.name))?;
             let words = dictionary.as_ref().map_or(Ok(Vec::new()), |it| it.words(&COLUMNS[column]));
             let words = words.map_err(damaged(&self.name))?;
-            for page in index.pages_of(column, &rows) {
+            for page in pages.with(&rows) {
                 deadline.check()?;
                 let (start, end) = (rows.start.max(page.rows.start), rows.end.min(page.rows.end));
                 let [of_page, of_changes] =
@@ -214,15 +237,8 @@ impl Table {
     fn read_index<'a>(&self, group: &'a Group) -> Result<Index<'a>> {
         let bounds = &group.chunks[ACCOUNT].column_index;
         let offsets = group.chunks.iter().map(|chunk| &chunk.offset_index);
-        let fetched = self.fetch([bounds].into_iter().chain(offsets.clone()).cloned())?;
-        let parse = || {
-            let accounts = metadata::accounts(fetched.get(bounds)?)?;
-            let pages = offsets.map(|range| metadata::locations(fetched.get(range)?, group.rows));
-            let pages: Vec<_> = pages.collect::<Result<_, _>>()?;
-            let fits = accounts.len() == pages[ACCOUNT].len();
-            fits.then_some(Index { group, accounts, pages }).ok_or(Malformed("its page index is not whole"))
-        };
-        parse().map_err(damaged(&self.name))
+        let fetched = self.fetch([bounds].into_iter().chain(offsets).cloned())?;
+        Ok(Index { group, fetched, pages: group.chunks.iter().map(|_| OnceCell::new()).collect() })
     }
 
     fn fetch(&self, wanted: impl IntoIterator<Item = Range<u64>>) -> Result<Fetched> {
@@ -254,35 +270,51 @@ fn may_have(group: &Group, account: AccountId) -> bool {
     least.is_none_or(|it| it <= account) && greatest.is_none_or(|it| account <= it)
 }
 
-/// The page index of one row group.
+/// The page index of one row group. A column's part is parsed when it is first needed.
 struct Index<'a> {
     group: &'a Group,
-    /// The first account and the last of each page of that column.
-    accounts: Vec<[AccountId; 2]>,
+    fetched: Fetched,
     /// By column.
-    pages: Vec<Vec<Location>>,
+    pages: Vec<OnceCell<Result<Pages, Malformed>>>,
+}
+
+/// Where one column of a group is.
+struct Pages {
+    dictionary: Option<Range<u64>>,
+    all: Vec<Location>,
 }
 
 impl Index<'_> {
     /// The rows of the pages that can have `account`.
-    fn rows_near(&self, account: AccountId) -> Range<usize> {
-        let start = self.accounts.partition_point(|&[_, last]| last < account);
-        let end = self.accounts.partition_point(|&[first, _]| first <= account);
-        let first_row =
-            |page: usize| self.pages[ACCOUNT].get(page).map_or(self.group.rows, |it| it.rows.start);
-        first_row(start)..first_row(end)
+    fn rows_near(&self, account: AccountId) -> Result<Range<usize>, Malformed> {
+        let accounts = metadata::accounts(self.fetched.get(&self.group.chunks[ACCOUNT].column_index)?)?;
+        let pages = &self.pages_of(ACCOUNT)?.all;
+        if accounts.len() != pages.len() {
+            return Err(Malformed("its page index is not whole"));
+        }
+        let start = accounts.partition_point(|&[_, last]| last < account);
+        let end = accounts.partition_point(|&[first, _]| first <= account);
+        let first_row = |page: usize| pages.get(page).map_or(self.group.rows, |it| it.rows.start);
+        Ok(first_row(start)..first_row(end))
     }
 
-    fn pages_of(&self, column: usize, rows: &Range<usize>) -> impl Iterator<Item = &Location> {
-        self.pages[column].iter().filter(|page| page.rows.start < rows.end && rows.start < page.rows.end)
+    fn pages_of(&self, column: usize) -> Result<&Pages, Malformed> {
+        let chunk = &self.group.chunks[column];
+        let parse = || {
+            let all = metadata::locations(self.fetched.get(&chunk.offset_index)?, self.group.rows)?;
+            Ok(Pages { dictionary: chunk.dictionary.map(|start| start..all[0].bytes.start), all })
+        };
+        self.pages[column].get_or_init(parse).as_ref().map_err(|&error| error)
+    }
+}
+
+impl Pages {
+    fn with(&self, rows: &Range<usize>) -> impl Iterator<Item = &Location> {
+        self.all.iter().filter(|page| page.rows.start < rows.end && rows.start < page.rows.end)
     }
 
-    fn dictionary_of(&self, column: usize) -> Option<Range<u64>> {
-        self.group.chunks[column].dictionary.map(|start| start..self.pages[column][0].bytes.start)
-    }
-
-    fn byte_ranges(&self, column: usize, rows: &Range<usize>) -> impl Iterator<Item = Range<u64>> {
-        self.dictionary_of(column).into_iter().chain(self.pages_of(column, rows).map(|it| it.bytes.clone()))
+    fn byte_ranges(&self, rows: &Range<usize>) -> impl Iterator<Item = Range<u64>> {
+        self.dictionary.clone().into_iter().chain(self.with(rows).map(|it| it.bytes.clone()))
     }
 }
 
