@@ -7,9 +7,10 @@ from uuid import UUID
 import clockwork
 import duckdb
 import pytest
-from clients import Curl, life_cycle, message, new_card_number, new_key
 from processes import Cluster, eventually
 from python_calls import connect
+
+from clients import Curl, life_cycle, message, new_card_number, new_key
 
 NAME = "Café 東京"
 
