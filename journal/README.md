@@ -203,6 +203,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
 | [reconcile](decisions/reconcile.md) | How does an auditor see that the books balance, and an operator which transfers a loss has cut in half? |
+| [history](decisions/history.md) | How does a cardholder see the payment just made, and support find one by its ID? |
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |
 | [load-while-copying](decisions/load-while-copying.md) | How can a blank replica come back sooner? |
 | [where-a-fault-costs-time](runs/where-a-fault-costs-time.md) | Where does the death of a replica or a router cost its time? |
