@@ -77,6 +77,8 @@ pub enum Command {
     Run { span: Duration },
     /// The same, and fails if any process sends and receives more datagrams than so many a second.
     RunQuietly { span: Duration, most_per_s: u32 },
+    /// Fails if the gateways got fewer decisions than so many a second in the last `span`. Only those within the deadline count.
+    DemandDecisions { span: Duration, least_per_s: u32 },
     /// Runs until the condition holds, and fails if it does not in time.
     Await {
         #[command(subcommand)]
@@ -229,6 +231,8 @@ pub enum NetworkEvent {
         #[arg(long)]
         queue: ByteSize,
     },
+    /// All the datagrams, entries and parts that these processes send share one queue each, which passes so many bytes a second.
+    NarrowUplink { rate: ByteSize, nodes: Vec<String> },
     /// Calls for a checkpoint or for the log, and replies to such calls, take this much longer.
     DelayCalls { from: String, to: String, span: Duration },
     /// A copy of each datagram is kept.

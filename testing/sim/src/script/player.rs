@@ -101,6 +101,7 @@ impl<'a> Player<'a> {
             Command::SetCheckpointRoom { size } => self.world.parameters.tuning.checkpoint_room = size.0,
             Command::Run { span } => self.run(**span)?,
             Command::RunQuietly { span, most_per_s } => self.run_quietly(**span, *most_per_s)?,
+            Command::DemandDecisions { span, least_per_s } => self.demand_decisions(**span, *least_per_s)?,
             Command::Await { condition, within } => self.wait_for(condition, **within)?,
 
             Command::Forbid { what } => self.forbid(what),
@@ -174,6 +175,17 @@ impl<'a> Player<'a> {
         let (rate, name) = ((count as f64 / span.as_secs_f64()) as u32, self.world.grid().name(busiest));
         self.world.say(Trace::Events, format_args!("the busiest is {name}, with {rate} datagrams a second"));
         demand!(rate <= most_per_s, Forbidden, "{name} had {rate} datagrams a second");
+        Ok(())
+    }
+
+    fn demand_decisions(&self, span: Duration, least_per_s: u32) -> Step {
+        let (began, deadline) = (self.world.now() - span, self.world.parameters.traffic.deadline);
+        let is_in_time = |it: &Attempt| it.answered.is_some_and(|at| at > began && at - it.sent <= deadline);
+        let attempts = self.world.checker.at_gateways.attempts().iter();
+        let count = attempts.filter(|it| is_in_time(it) && it.is_decided()).count();
+        let rate = (count as f64 / span.as_secs_f64()) as u32;
+        self.world.say(Trace::Events, format_args!("the gateways got {rate} decisions a second"));
+        demand!(rate >= least_per_s, Progress, "the gateways got {rate} decisions a second");
         Ok(())
     }
 
@@ -280,6 +292,9 @@ impl<'a> Player<'a> {
             Delay { from, to, span } => self.change_links(from, to, |link| link.delay = **span),
             Narrow { from, to, rate, queue } => {
                 self.change_links(from, to, |link| link.bottleneck = Some(Bottleneck::new(rate.0, queue.0)))
+            }
+            NarrowUplink { rate, nodes } => {
+                self.nodes(nodes).iter().for_each(|node| self.world.narrow_uplink(node, rate.0))
             }
             DelayCalls { from, to, span } => self.change_links(from, to, |link| link.call_delay = **span),
             Repair { from, to } => self.change_links(from, to, |link| *link = LinkFaults::default()),

@@ -118,6 +118,15 @@ pub struct Setup {
     /// Requests a second from all gateways, while traffic is on.
     #[arg(long, default_value_t = 1_000)]
     rate: u32,
+    /// How many gateways there are. By default two for each node, or one for each router.
+    #[arg(long)]
+    gateways: Option<u32>,
+    /// The gateways send at that rate however many requests are unanswered, as card networks do.
+    #[arg(long)]
+    open_loop: bool,
+    /// For how long they try a request. The client's own default is 2 s.
+    #[arg(long, default_value = "1s")]
+    deadline: humantime::Duration,
     /// What each router admits for a shard.
     #[arg(long, default_value_t = RequestPath::default().in_flight_limit)]
     in_flight_limit: usize,
@@ -257,10 +266,16 @@ impl Setup {
 
     fn traffic(&self) -> Traffic {
         Traffic {
-            gateways: (2 * u32::from(self.replicas) * u32::from(self.shards)).max(self.routers.into()),
+            gateways: self
+                .gateways
+                .unwrap_or((2 * u32::from(self.replicas) * u32::from(self.shards)).max(self.routers.into())),
             gap: Duration::from_secs(1) / self.rate,
-            most_unfinished: 500.max(50 * usize::from(self.routers)),
-            deadline: Duration::from_secs(1),
+            most_unfinished: if self.open_loop {
+                usize::MAX
+            } else {
+                500.max(50 * usize::from(self.routers))
+            },
+            deadline: *self.deadline,
             patience: *self.gateway_patience,
             accounts: 100.max(10 * u64::from(self.shards)),
             opening_balance: self.opening_balance,

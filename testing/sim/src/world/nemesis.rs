@@ -147,7 +147,7 @@ impl World {
             let host = &mut self.hosts[node];
             (host.trouble, host.sends_stragglers, host.black_hole) = (DiskTrouble::default(), false, None);
             (host.starvation, host.stall_at_epochs, host.is_cut_from_gateways) = (None, None, false);
-            host.slow_command = None;
+            (host.slow_command, host.uplink) = (None, None);
             host.links.iter_mut().for_each(|link| *link = LinkFaults::default());
             host.process.iter_mut().for_each(|process| process.fault_trigger = None);
             if !gone.contains(node) {
