@@ -429,6 +429,18 @@ pub enum Bug {
     SlowLedgerKeepsCoreThread,
     /// A spare asks for no pace, however many witnesses it has.
     UnpacedWitnesses,
+    /// A member calls all the standbys, however many there are.
+    CallEveryStandby,
+    /// It calls no other in place of one that does not answer.
+    DeadStandbyKeepsItsPlace,
+    /// Nor in place of one that answers, however long the call goes on.
+    UselessStandbyKeepsItsPlace,
+    /// A standby that has given up a call asks again for entries that are committed by now.
+    StandbyAsksAgain,
+    /// A router admits up to its whole in-flight limit between quotas, however slowly the shard answers.
+    SlowShardHasNoCeiling,
+    /// A shard's only replica frames all that it is sent, however far behind its ledger is.
+    FrameFarAheadOfLedger,
     /// An epoch is sealed for a slow member although its only stand-in is being kept out as slow.
     SealForSidelinedStandIn,
     /// A member whose slot clock is far behind its steady time tells that clock's time as the steady one.

@@ -3,6 +3,7 @@
 pub(crate) mod absence;
 pub(crate) mod arbiter_client;
 pub(crate) mod back_off;
+pub(crate) mod call_list;
 pub mod change;
 pub(crate) mod crash_limit;
 pub(crate) mod duty;

@@ -14,7 +14,7 @@
 use std::collections::BTreeMap;
 
 use types::planted::Bug;
-use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet, Slot, Version};
+use types::{Configuration, Ended, Epoch, Loss, Place, Point, ReplicaId, ReplicaSet, ShardId, Slot, Version};
 
 use crate::membership::peers::Heard;
 use crate::membership::recover::Consent;
@@ -175,6 +175,12 @@ pub fn upkeep(view: View<'_>) -> Option<Reason> {
     is_due.then(|| reason.or(names(view.overdue | view.lost).map(Reason::Overdue)).unwrap_or(Reason::Upkeep))
 }
 
+/// These nodes, starting with another for each `shard`, so that shards which fail together choose different spares.
+pub fn in_turn(shard: ShardId, nodes: ReplicaSet) -> impl Iterator<Item = ReplicaId> {
+    let first = shard.index() % nodes.len().max(1);
+    nodes.iter().skip(first).chain(nodes.iter().take(first))
+}
+
 impl<'a> View<'a> {
     /// The view of a proposer that holds nothing against anyone.
     pub fn calm(configuration: &'a Configuration, sets: u8, heard: &'a BTreeMap<ReplicaId, Heard>) -> Self {
@@ -319,10 +325,8 @@ impl<'a> View<'a> {
         others.iter().any(|it| zone(it) == zone(node))
     }
 
-    /// These nodes, starting with another for each shard, so that shards which fail together choose different spares.
     pub(super) fn in_turn(&self, nodes: ReplicaSet) -> impl Iterator<Item = ReplicaId> + use<> {
-        let first = self.configuration.shard.index() % nodes.len().max(1);
-        nodes.iter().skip(first).chain(nodes.iter().take(first))
+        in_turn(self.configuration.shard, nodes)
     }
 
     /// Rule 16 allows an epoch one copy fewer for each member that has really failed. Such an epoch answers nothing. But it

@@ -130,6 +130,11 @@ impl Reconfiguration {
         self.back_off.is_sidelined(cx, replica)
     }
 
+    /// Whether its plans name `standby` only if no other will do.
+    pub fn is_unwelcome(&self, cx: &Context, standby: ReplicaId) -> bool {
+        self.passed_over.contains(standby) || self.is_sidelined(cx, standby)
+    }
+
     /// Whether the next epoch may need a witness. The standbys are called well before that is certain, so that one has
     /// the log by the time that a silent member is given up.
     pub fn needs_copies(&self, cx: &Context, evidence: Evidence<'_>) -> bool {

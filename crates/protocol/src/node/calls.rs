@@ -1,13 +1,16 @@
 //! Calling the standbys, and answering such calls, where spares stand by for many shards.
 //!
 //! A standby that answers a call follows the shard's log, and exchanges frames with every other that does. In a small cluster all
-//! answer at once, and the quickest is named. But if a zone of a large one is lost, every spare is called by all its shards together,
+//! that are [called](crate::membership::call_list) answer at once, and the quickest is named. But if a zone of a large one is lost, every spare is called by all its shards together,
 //! and would be too busy to help any. So there the standbys answer in turn, and a spare answers only a few calls at a time.
 
 use types::planted::Bug;
-use types::{Configuration, Moment, ReplicaSet, Version};
+use types::{Configuration, Moment, ReplicaId, ReplicaSet, Version};
 
 use super::Node;
+use crate::membership::call_list::CallList;
+use crate::membership::failure_detector::Evidence;
+use crate::membership::plan::in_turn;
 use crate::transport::datagram::{Report, Standing};
 use crate::witness_pace::pace_for;
 
@@ -52,6 +55,7 @@ pub(super) struct Calls {
     answered_at: Option<Moment>,
     /// For how many slots it has had resting standbys to wake.
     slots_calling: u32,
+    pub list: CallList,
 }
 
 impl Node {
@@ -109,8 +113,7 @@ impl Node {
             grid.spares_of(shard).iter().filter_map(|it| Some(grid.replica_id(it, shard)?.as_witness()));
         let elsewhere = spares.filter(|it| !self.cx.replicas().contains(it.as_replica()));
         let standbys = (elsewhere.collect::<ReplicaSet>() - self.member_set()).with(self.cx.me());
-        let in_turn = standbys.iter().cycle().skip(shard.index() % standbys.len());
-        let before = in_turn.take_while(|&it| it != self.cx.me()).count() as u32;
+        let before = in_turn(shard, standbys).take_while(|&it| it != self.cx.me()).count() as u32;
         before / u32::from(call.min_copies.max(2) - 1)
     }
 
@@ -127,6 +130,19 @@ impl Node {
         is_repeated
             && others.answering < most_calls(turn)
             && self.cx.since(called_at) >= self.cx.timing.suspect * (turn + u32::from(shares_zone))
+    }
+
+    /// Chooses the standbys that it calls, if its report says that it needs any.
+    pub(super) fn review_call_list(&mut self) {
+        let Some(configuration) = &self.configuration else { return };
+        let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
+        self.calls.list.review(&self.cx, evidence, |it| self.reconfiguration.is_unwelcome(&self.cx, it));
+    }
+
+    /// Its report as `node` gets it. A standby that is not called must go on resting.
+    pub(super) fn report_for(&self, node: ReplicaId) -> Report {
+        let needs_copies = self.report.needs_copies && !self.calls.list.left_off().contains(node);
+        Report { needs_copies, ..self.report }
     }
 
     /// Once a slot: those of its contacts that get a frame. A standby that has yet to answer is called once in a round.

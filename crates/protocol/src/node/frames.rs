@@ -237,7 +237,7 @@ impl Node {
         let verdict = if is_untried { Verdict::UNTRIED } else { self.peers.verdict_on(to) };
         let steady_seconds = self.timekeeper.steady_for(now).as_secs().try_into().unwrap_or(u32::MAX);
         Heartbeat {
-            report: self.report,
+            report: self.report_for(to),
             clocks,
             link,
             newest_heartbeat,

@@ -94,13 +94,14 @@ impl Node {
             self.reconfiguration
                 .needs_copies(cx, Evidence { configuration, peers: &self.peers, own: &self.report })
         });
+        self.review_call_list();
         self.assert_report_follows(old);
 
         // A change of epoch stalls all the shard's requests, so a report about it does not wait for the next slot.
         let is_sealed = |report: &Report| report.standing.is_member() && report.standing != Standing::Open;
         let is_ready = |report: &Report| matches!(report.standing, Standing::Joining { ready: true, .. });
         let has_synced =
-            (cx.is_witness() || is_ready(&report)) && old.standing.durable() < report.standing.durable();
+            (self.cx.is_witness() || is_ready(&report)) && old.standing.durable() < report.standing.durable();
         let has_news = is_sealed(&report) || has_synced || (is_ready(&report) && !is_ready(&old));
         let has_begun_call = self.report.needs_copies && !old.needs_copies;
         if (report.standing != old.standing && has_news) || has_begun_call {

@@ -1,7 +1,7 @@
 //! A spare's life: resting as a standby, being called as a witness, and gaining or losing a place as a replica.
 //!
 //! A witness that is not needed *rests*: it sends the replicas a heartbeat now and then, which they return, and fetches
-//! nothing. A replica that may soon need a witness *calls* the standbys, with a frame in every slot. They then skip to its
+//! nothing. A replica that may soon need a witness *calls* a few standbys, with a frame in every slot. They then skip to its
 //! last committed entry and follow its log like any joiner, until one has been named and the call ends.
 
 use storage::Job;
@@ -94,8 +94,9 @@ impl Node {
         let mut contacts = self.cx.replicas();
         if !self.peers.is_resting {
             let members = self.configuration.as_ref().map_or(ReplicaSet::EMPTY, |it| it.member_set());
-            let peers = if self.report.needs_copies { self.peers.alive() } else { self.peers.awake() };
-            contacts = contacts | members | peers | self.witnesses_of_last_resort();
+            let called =
+                (self.peers.alive() - self.calls.list.left_off()).filter(|_| self.report.needs_copies);
+            contacts = contacts | members | self.peers.awake() | called | self.witnesses_of_last_resort();
         } else if self.is_listed() {
             // A replica that has lost its place may need its stretch.
             contacts = contacts | self.peers.alive().replicas();
@@ -120,15 +121,19 @@ impl Node {
 
     /// Lets a witness that the shard does not count on leave out what is committed already, rather than fetch it: when it
     /// has just been called, when no source reaches back to its end, and when its ring needs the space.
+    ///
+    /// It also does so when it has left a source. A source whose link is full seems to come and go, and to ask for the same large
+    /// range each time would keep that link full for ever.
     pub(super) fn skip_ahead(&mut self, sources: ReplicaSet) {
         let reports = || sources.iter().filter_map(|node| self.peers.report(node, self.epoch()));
         let Some(committed): Option<Point> = reports().map(|report| report.committed).max() else { return };
         let reach = reports().map(|report| report.log_from).min().unwrap_or_default();
-        let (ShardState::Loaded(LocalCopy::Witness(witness), Role::Joiner(_)), Some(configuration)) =
+        let (ShardState::Loaded(LocalCopy::Witness(witness), Role::Joiner(catch_up)), Some(configuration)) =
             (&mut self.shard_state, &self.configuration)
         else {
             return;
         };
+        let would_ask_again = catch_up.take_has_left_source() && !Bug::StandbyAsksAgain.is_planted();
         let end = witness.log.end().slot;
         // It saves only committed entries for the feed, and may be unable to fetch the word that these are.
         if committed.slot > end && interim::held_back_after(&self.cx, configuration).is_some() {
@@ -146,7 +151,7 @@ impl Node {
             return;
         }
         let committed = retirement::gap(configuration).filter(|gap| reach <= gap.slot).unwrap_or(committed);
-        let has_reason = self.duty.owes_skip() || reach > end || witness.is_half_full();
+        let has_reason = self.duty.owes_skip() || would_ask_again || reach > end || witness.is_half_full();
         let is_due = has_reason
             && !witness.is_skipping()
             && keep::may_skip(configuration, self.cx.me(), end, committed);

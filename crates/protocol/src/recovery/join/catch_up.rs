@@ -58,6 +58,8 @@ pub struct CatchUp {
     pipeline: Pipeline,
     /// When the source was last in this node's epoch.
     source_seen: Moment,
+    /// Whether it has left a source since it was last asked.
+    has_left_source: bool,
     next_call: Moment,
     fetched: Fetched,
     /// In bytes of the source's log, like the lag.
@@ -85,6 +87,7 @@ impl CatchUp {
             lacking: ReplicaSet::EMPTY,
             pipeline: Pipeline::default(),
             source_seen: cx.awake,
+            has_left_source: false,
             next_call: cx.awake,
             fetched: Fetched::default(),
             fetched_bytes: 0,
@@ -105,6 +108,11 @@ impl CatchUp {
 
     pub fn lacking(&self) -> ReplicaSet {
         self.lacking
+    }
+
+    /// Whether it has left a source since the last call, and given up what it had asked for. The source sends that all the same.
+    pub fn take_has_left_source(&mut self) -> bool {
+        std::mem::take(&mut self.has_left_source)
     }
 
     pub fn throttle(&self) -> u8 {
@@ -216,7 +224,7 @@ impl CatchUp {
 
     fn leave_source(&mut self, cx: &Context) {
         if self.source.leave() {
-            self.next_call = cx.awake + cx.timing.slot * 5;
+            (self.next_call, self.has_left_source) = (cx.awake + cx.timing.slot * 5, true);
         }
         self.pipeline.clear();
     }
