@@ -84,7 +84,7 @@ The cluster had 80 million accounts with profiles of 750 bytes, which is 8 GB fo
 
 The seven sources sent 137 to 180 MB/s, and went on applying their whole load. The median rose from about 25 ms to between 88 and 133 for a minute.
 Shard 1's source had been evicted as slow three seconds earlier, and now had to serve alone. It sent its copy at 24 MB/s, and changed epoch 30 times. About 360,000 requests a second were refused or unknown, which is one shard's share.
-**Yet it applied 139,000 a second,** so it seems to have worked on requests whose deadlines had passed. An overloaded shard should answer what it can in time and refuse the rest, and this one did not. That deserves a test on one machine.
+**Yet it applied 139,000 a second,** so it seems to have worked on requests whose deadlines had passed. An overloaded shard should answer what it can in time and refuse the rest, and this one did not. [The simulator has since shown why](../bugs/starved-last-replica-works-for-nobody.md).
 
 Sixteen million requests were still unknown 30 s after the load. The check of 62 million records found no wrong answer, and could judge 44,273 of its 823,354 accounts only in part.
 

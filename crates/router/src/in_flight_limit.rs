@@ -21,7 +21,7 @@
 //! A counter that several threads change costs more than a request does. So a thread judges the requests of one parcel by a copy,
 //! its [`Allowance`], and then settles for all of them.
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 
 const TIMES_FREE: usize = 3;
 const TIMES_FREE_FOR_A_HOLDER: usize = 7;
@@ -48,22 +48,27 @@ pub struct InFlightLimit {
     /// How many requests those were.
     answers: AtomicUsize,
     quota: AtomicUsize,
+    /// What counts as its size while the shard is too slow for all of it.
+    ceiling: AtomicUsize,
     /// The most that a connection has had in flight since the quota controller last asked.
     peak_in_flight: AtomicUsize,
     /// The cost refused since it last asked.
     refused: AtomicUsize,
+    /// Whether any request has ended undecided since then.
+    has_undecided: AtomicBool,
 }
 
 impl InFlightLimit {
     pub fn new(size: usize) -> Self {
-        let (taken, answered, answers, peak_in_flight, refused) = Default::default();
-        Self { size, taken, answered, answers, quota: AtomicUsize::new(usize::MAX), peak_in_flight, refused }
+        let (taken, answered, answers, peak_in_flight, refused, has_undecided) = Default::default();
+        let [quota, ceiling] = [usize::MAX, size].map(AtomicUsize::new);
+        Self { size, taken, answered, answers, quota, ceiling, peak_in_flight, refused, has_undecided }
     }
 
     /// How things stand now.
     pub fn allowance(&self) -> Allowance {
         let (taken, quota) = (self.taken(), self.quota.load(Relaxed));
-        Allowance { size: self.size, taken, quota, ..Allowance::default() }
+        Allowance { size: self.ceiling.load(Relaxed), taken, quota, ..Allowance::default() }
     }
 
     /// Takes what has been spent of an allowance.
@@ -110,6 +115,15 @@ impl InFlightLimit {
         self.answers.fetch_add(count, Relaxed);
     }
 
+    /// Notes that they came from no ledger, and so say nothing of the shard's speed.
+    pub fn note_undecided(&self) {
+        self.has_undecided.store(true, Relaxed);
+    }
+
+    pub fn take_has_undecided(&self) -> bool {
+        self.has_undecided.swap(false, Relaxed)
+    }
+
     pub fn size(&self) -> usize {
         self.size
     }
@@ -128,6 +142,10 @@ impl InFlightLimit {
 
     pub fn set_quota(&self, quota: Option<usize>) {
         self.quota.store(quota.unwrap_or(usize::MAX), Relaxed);
+    }
+
+    pub fn set_ceiling(&self, ceiling: Option<usize>) {
+        self.ceiling.store(ceiling.map_or(self.size, |it| it.min(self.size)), Relaxed);
     }
 
     pub fn take_peak_in_flight(&self) -> usize {

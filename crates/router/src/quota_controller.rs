@@ -15,13 +15,18 @@
 //! while the others shrink, until all have the same, and no router need hear of another. (FAST TCP shares a link
 //! in much this way.)
 //!
+//! A timed request tells of a queue only after it has waited in it, and a shard whose speed keeps changing makes quotas come and go.
+//! Meanwhile its queue would outlast the deadlines, and it would work for nobody. So while a queue stands, the limit itself has a
+//! *ceiling*: what the shard answers in a second.
+//!
 //! Between distant sites most of a latency is no queue, and no quota could shorten it. So all of this goes by what is left
 //! beyond the shard's *least latency*, which follows from the measured round trips. The quickest answer so far would not do: a
 //! failover can move a shard further away, and a queue that stands would pass for distance.
 
 use std::time::Duration;
 
-use types::Moment;
+use types::planted::Bug;
+use types::{Moment, Request};
 
 use crate::in_flight_limit::InFlightLimit;
 
@@ -50,6 +55,8 @@ const PARTS_OF_THE_LIMIT: usize = 4;
 /// Every router may add that many to the shard's queue, and among hundreds they would outlast the gateways' deadlines. No answer would
 /// then be of use, and the retries would keep the queue full for ever. So beyond this latency the routers divide the floor.
 const LONGEST_LATENCY: Duration = Duration::from_millis(750);
+/// The ceiling is what the shard answers in so many windows. That is more than [`LONGEST_LATENCY`], so that a quota still comes to share it out.
+const WINDOWS_UNDER_THE_CEILING: usize = 4;
 const MOST_GROWTH: f64 = 2.0;
 
 /// Sets an in-flight limit's quota by how fast its shard answers. Requests and answers count by their cost, as in the limit.
@@ -71,6 +78,14 @@ pub struct QuotaController {
     window: Window,
     surge: Surge,
     quota_state: Option<QuotaState>,
+    ceiling: Ceiling,
+}
+
+#[derive(Debug, Default)]
+struct Ceiling {
+    cost: Option<usize>,
+    /// What was answered in the last window that showed the shard's speed, if a queue stood in it.
+    speed_before: Option<usize>,
 }
 
 /// The request that was last in the queue at some moment. A shard answers in order.
@@ -139,14 +154,16 @@ impl QuotaController {
             if answers > 0 {
                 self.usual_cost = (self.answered - self.window.answered_before).div_ceil(answers);
             }
-            self.evaluate_window(now, taken);
+            self.evaluate_window(now, taken, in_flight_limit.take_has_undecided());
+            let least =
+                (self.least_queue(in_flight_limit) / (self.other_routers + 1)).max(2 * Request::MAX_COST);
+            in_flight_limit.set_ceiling(self.ceiling.cost.map(|it| it.max(least)));
             in_flight_limit.set_quota(self.quota_state.as_ref().and_then(|quota_state| quota_state.quota));
         }
         if let Some(timed) = self.timed {
             let is_answered = self.answered >= timed.number || taken == 0;
+            let least_queue = self.least_queue(in_flight_limit);
             if let Some(quota_state) = &mut self.quota_state {
-                let most = in_flight_limit.size() / PARTS_OF_THE_LIMIT;
-                let least_queue = (LEAST_QUEUE * self.usual_cost).min(most).max(LEAST_QUEUE);
                 let (waited, routers) = (now - timed.came, self.other_routers + 1);
                 quota_state.adjust(timed, waited, self.least_latency, is_answered, least_queue, routers);
                 in_flight_limit.set_quota(quota_state.quota);
@@ -165,6 +182,11 @@ impl QuotaController {
         }
     }
 
+    /// The cost of [`LEAST_QUEUE`] requests.
+    fn least_queue(&self, in_flight_limit: &InFlightLimit) -> usize {
+        (LEAST_QUEUE * self.usual_cost).min(in_flight_limit.size() / PARTS_OF_THE_LIMIT).max(LEAST_QUEUE)
+    }
+
     /// Takes a sample that has lasted for `span`, and begins the quota if it completes a surge.
     fn watch_for_surge(&mut self, span: Duration, taken: usize, refused: usize) {
         let Surge { answered_before, taken_before, samples_in_a_row } = self.surge;
@@ -180,8 +202,8 @@ impl QuotaController {
         }
     }
 
-    /// Begins, keeps or ends the quota.
-    fn evaluate_window(&mut self, now: Moment, taken: usize) {
+    /// Begins, keeps or ends the quota and the ceiling.
+    fn evaluate_window(&mut self, now: Moment, taken: usize, has_undecided: bool) {
         let Window { answered_before, taken_before, refused, least_taken, was_standing, was_swamped, .. } =
             self.window;
         let (answered, excess) =
@@ -195,6 +217,9 @@ impl QuotaController {
         let is_swamped = has_queue && excess > answered / 16;
         // Behind a slow disk there is always a queue, and bursts alone can leave it longer at the ends of two windows.
         let has_grown = least_taken + refused > self.window.least_taken_before + answered / 16;
+        if answered > 0 && !has_undecided {
+            self.ceiling.adjust(is_standing.then_some(answered), on_their_way);
+        }
         self.window = Window {
             since: now,
             answered_before: self.answered,
@@ -226,6 +251,21 @@ impl QuotaController {
         quota_state.lean_windows =
             if answered < quota_state.best / 2 { quota_state.lean_windows + 1 } else { 0 };
         self.quota_state.take_if(|it| it.calm_windows >= CALM_WINDOWS || it.lean_windows >= LEAN_WINDOWS);
+    }
+}
+
+impl Ceiling {
+    /// Takes a window in which the shard has answered, with the `speed` that it showed if a queue stood throughout.
+    fn adjust(&mut self, speed: Option<usize>, on_their_way: usize) {
+        match (std::mem::replace(&mut self.speed_before, speed), speed) {
+            _ if Bug::SlowShardHasNoCeiling.is_planted() => {}
+            // A stall may have taken most of either window.
+            (Some(before), Some(now)) => {
+                self.cost = Some(before.max(now) * WINDOWS_UNDER_THE_CEILING + on_their_way)
+            }
+            (None, Some(_)) => {}
+            (_, None) => self.cost = None,
+        }
     }
 }
 

@@ -139,6 +139,9 @@ impl<S: Stream> Sessions<S> {
                 let in_flight_limit = &self.shared.in_flight_limits[shard.index()];
                 in_flight_limit.give_back(self.connections.deliver(now, shard, origins, answers));
                 in_flight_limit.count_answers(origins.len());
+                if results.is_empty() {
+                    in_flight_limit.note_undecided();
+                }
             });
         });
     }

@@ -504,6 +504,7 @@ impl Node {
         else {
             return;
         };
+        self.requests.sequencer.note_ledger(&self.cx, replica.log.next_to_settle().is_some());
         if may_close && let Role::Open(open) = role {
             // A slow replica was moved off the path of requests so that it would not hold them up.
             let heeded = self.cx.replicas().filter(|peer| !self.reconfiguration.is_sidelined(&self.cx, peer));

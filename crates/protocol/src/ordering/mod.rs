@@ -3,6 +3,7 @@
 pub(crate) mod agreement;
 pub(crate) mod in_flight;
 pub(crate) mod interim;
+mod ledger_window;
 pub(crate) mod loan;
 pub(crate) mod local_copy;
 pub(crate) mod merge;

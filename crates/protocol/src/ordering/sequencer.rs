@@ -17,6 +17,7 @@ use types::{
 use crate::Disagreement;
 use crate::context::Context;
 use crate::ordering::in_flight::{batch_cost, frame_cost};
+use crate::ordering::ledger_window::LedgerWindow;
 use crate::ordering::overload::Overload;
 use crate::transport::session::SessionId;
 
@@ -140,6 +141,7 @@ pub struct Sequencer {
     resends: VecDeque<Queued>,
     /// While resending is throttled, the most that the frames may cost together. See [`Self::begin_epoch`].
     resend_window: Option<usize>,
+    ledger_window: LedgerWindow,
     frames: VecDeque<Frame>,
     framed_cost: usize,
     frame_cost: usize,
@@ -165,6 +167,7 @@ impl Sequencer {
             last_served: Origin::Local,
             resends: VecDeque::new(),
             resend_window: None,
+            ledger_window: LedgerWindow::default(),
             frames: VecDeque::new(),
             framed_cost: 0,
             frame_cost: frame_cost(&cx.config.settings),
@@ -201,6 +204,11 @@ impl Sequencer {
         for queued in waiting.chain(framed).chain(&mut self.resends) {
             queued.not_before = queued.not_before.min(slot);
         }
+    }
+
+    /// Once a slot: whether its ledger has committed entries to apply.
+    pub fn note_ledger(&mut self, cx: &Context, is_behind: bool) {
+        self.ledger_window.tick(cx, is_behind);
     }
 
     /// The clock has been set, and shows `slot`. When a batch arrived, it may still have been behind the other shards' clocks.
@@ -290,7 +298,11 @@ impl Sequencer {
     /// size of a batch they come less often instead.
     pub fn frame(&mut self, slot: Slot, members: ReplicaSet, throttle: u8) -> Option<Vec<u8>> {
         let share = self.share(throttle);
-        let window = self.resend_window.map_or(usize::MAX, |window| window.saturating_sub(self.framed_cost));
+        // Beside another sequencer, to hold back would only leave the ledger to that one's routers.
+        let heeds_ledger = members.replicas().len() == 1 && !Bug::FrameFarAheadOfLedger.is_planted();
+        let for_ledger = heeds_ledger.then(|| self.ledger_window.size().max(self.frame_cost));
+        let window = self.resend_window.into_iter().chain(for_ledger).min();
+        let window = window.map_or(usize::MAX, |window| window.saturating_sub(self.framed_cost));
         if slot < self.next_frame || window == 0 {
             return None;
         }
@@ -421,6 +433,7 @@ impl Sequencer {
         {
             self.framed_cost -= frame.cost;
             self.overload.count_answered(frame.cost);
+            self.ledger_window.count_answered(frame.cost);
             let is_resend = frame.batches[0].was_framed;
             self.resend_window = self.resend_window.filter(|_| is_resend).map(|window| window + frame.cost);
             let all = frame.results.expect("this replica's word follows its results");
