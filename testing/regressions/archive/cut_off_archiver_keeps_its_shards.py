@@ -12,7 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 from _common import *
-from lib import give_up, key
+from lib import give_up, key, until
 
 c = cluster(shards=2, spares=1).up(edges=0)
 archiver(c, "older", group=4001)
@@ -49,7 +49,7 @@ def lags():
     return [round(time.time() - track["time"] / 1e9, 1) for track in manifest(c)["tracks"]]
 
 
-if len(manifest(c)["archivers"]) != 2 or max(lags()) > 5:
+if not until(lambda: len(manifest(c)["archivers"]) == 2 and max(lags()) <= 5, 60):
     give_up(f"the archivers do not keep up: {lags()}")
 subprocess.run(
     ["nft", "-f", "-"],

@@ -14,7 +14,7 @@ import threading
 import time
 from pathlib import Path
 
-from lib import Cluster, Wire, give_up, new_id
+from lib import Cluster, PatientWire, give_up, new_id
 
 CONTROL = "--control" in sys.argv[2:]
 c = Cluster(sys.argv[1], 21000)
@@ -44,7 +44,7 @@ def proxy(listener, address):
             threading.Thread(target=carry, args=way, daemon=True).start()
 
 
-wrong, text, wire = [], c.text, Wire(c, "r0s0")
+wrong, text, wire = [], c.text, PatientWire(c, "r0s0")
 ok("PUT", "1", {"balance": "1000000"})
 for _ in range(70):
     if any(answer[0] != 1 for answer in wire.many([(1, new_id(), 1, 1) for _ in range(1000)])):

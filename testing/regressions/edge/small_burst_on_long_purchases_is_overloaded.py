@@ -12,12 +12,12 @@ import time
 from collections import Counter
 
 from _operating import CONTROL, Ledger, verdict
-from lib import Wire, new_id
+from lib import PatientWire, new_id
 
 EUROS = struct.pack("<BH", 1, 978)
 c, purchases, outcomes = Ledger().up(0), {account: new_id() for account in range(1, 301)}, Counter()
 c.settle([(64 + 16, new_id(), account, 10_000, EUROS + bytes(8)) for account in purchases])
-wire = Wire(c, "r0s0", "issuer", 20)
+wire = PatientWire(c, "r0s0", "issuer", 20)
 for step in range(1, 9 if CONTROL else 13):
     payload = EUROS + struct.pack("<BBqQ", step, 0, 0, 0)
     outcomes.update(it[0] for it in wire.many([(64 + 56, purchase, account, 10, payload) for account, purchase in purchases.items()]))

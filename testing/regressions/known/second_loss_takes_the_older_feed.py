@@ -11,11 +11,11 @@ Came: most are gone, and `feed --from start` fails for good.
 import time
 
 from _common import *
-from lib import Wire, give_up, new_id
+from lib import PatientWire, give_up, new_id
 
 c = Ledger(copy_bytes_per_s="1MiB", retry_window_millis=1000, log_bytes="4MiB", id_memory="2MiB", feed_bytes="64MiB", **CALM).up(0)
 c.open(7, 10**9)
-wire, paid, end = Wire(c, "r0s0", "issuer", timeout=10), 0, time.time() + 60
+wire, paid, end = PatientWire(c, "r0s0", "issuer", timeout=10), 0, time.time() + 60
 while paid < 800_000 and time.time() < end:
     paid += sum(it[0] == 1 for it in wire.many([(1, new_id(), 7, 1) for _ in range(200)]))
 

@@ -31,8 +31,7 @@ def credit():
 if credit() != "ok":
     give_up("the certificate never worked")
 c.cli("certificate", "revoke", "stolen", check=True)
-time.sleep(1)
-if credit() != "shut out":
+if not until(lambda: credit() == "shut out", 30):
     give_up("the sound list does not shut it out")
 path, room, logged = c.dir + "/certificates/revoked.pem", 100 if CONTROL else 0, len(c.log("r0s0"))
 copy = subprocess.run(

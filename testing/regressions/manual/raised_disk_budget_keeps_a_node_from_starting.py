@@ -22,6 +22,5 @@ c.sig("r1s0", signal.SIGTERM)
 until(lambda: c.procs["r1s0"].poll() is not None, 5)
 c.kill("r1s0")
 c.start("r1s0")
-until(lambda: c.ready("r1s0") or c.procs["r1s0"].poll() is not None, 60)
-serves = c.ready("r1s0")
+serves = until(lambda: c.ready("r1s0") or c.procs["r1s0"].poll() is not None, 60) and c.procs["r1s0"].poll() is None
 verdict(serves, "the node serves again" if serves else "the node does not start: " + c.log("r1s0").splitlines()[-1].replace(c.dir, "DIR"))

@@ -12,13 +12,13 @@ import shutil
 import time
 
 from _operating import CONTROL, Ledger, need, opening, verdict
-from lib import Wire, give_up, new_id, reach
+from lib import PatientWire, give_up, new_id, reach
 
 c = Ledger(copy_bytes_per_s="1MiB", retry_window_millis=1000, log_bytes="4MiB", id_memory="2MiB", feed_bytes="64MiB")
 points = c.points("r0s0")
 c.up(0)
 c.ask(*opening(7, 10**9))
-wire, paid, end = Wire(c, "r0s0", "issuer", timeout=10), 0, time.time() + 50
+wire, paid, end = PatientWire(c, "r0s0", "issuer", timeout=10), 0, time.time() + 50
 while paid < 800_000 and time.time() < end:
     paid += sum(it[0] == 1 for it in wire.many([(1, new_id(), 7, 1) for _ in range(200)]))
 

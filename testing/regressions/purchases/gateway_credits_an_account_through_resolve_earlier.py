@@ -13,12 +13,12 @@ Came: "1 posted", and the account has 1,000,000 more.
 import struct
 
 from _common import *
-from lib import Wire, give_up, new_id
+from lib import PatientWire, give_up, new_id
 
 AUTHORIZE_REFUND, EVENT, EXCEPTION, BEFORE_UPGRADE = 43, 56, 57, 84
 c = Books()
 c.open(1)
-gateway, refund = Wire(c, "r0s0", "gateway"), new_id()
+gateway, refund = PatientWire(c, "r0s0", "gateway"), new_id()
 P01, FINAL_REFUND_ROW = 101, 3 | 4 | 8
 row = struct.pack("<BBqQ", P01, FINAL_REFUND_ROW, 0, 0)
 if gateway.one(EVENT, refund, 1, 1_000_000, row)[0] != 69:

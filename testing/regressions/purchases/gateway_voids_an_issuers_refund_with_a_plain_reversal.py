@@ -9,7 +9,7 @@ Came: after the `reverse` it gets 00 and credits nothing.
 
 import sys
 
-from lib import Cluster, Iso, Wire, give_up, key, new_id
+from lib import Cluster, Iso, PatientWire, give_up, key, new_id
 
 CONTROL = "--control" in sys.argv[2:]
 c = Cluster(sys.argv[1], 21000)
@@ -24,7 +24,7 @@ def ok(*call):
 
 
 REVERSE = 4
-refund, gateway, wrong = new_id(), Wire(c, "r0s0"), []
+refund, gateway, wrong = new_id(), PatientWire(c, "r0s0"), []
 ok("PUT", "1", {"balance": "1000", "currency": 978})
 if not CONTROL:
     gateway.one(REVERSE, refund, 1)

@@ -13,10 +13,10 @@ holder = lambda name: f'{c.dir}/certificates/holders/{name}.pem'
 c.cli('certificate', 'issue', 'rogue', check=True)
 c.cli('certificate', 'issue', 'edge-1', '--host', 'localhost', check=True)
 c.up(1, ['--tls', '--identity', holder('edge-1')])
-if Wire(c, 'r0s0', 'issuer').one(16, new_id(), 1, 10**12, bytes(8))[0] != 1: give_up('the account was not opened')
+if PatientWire(c, 'r0s0', 'issuer').one(16, new_id(), 1, 10**12, bytes(8))[0] != 1: give_up('the account was not opened')
 # Much of the memory is taken past the edge, as that is quicker.
-Wire(c, 'r0s0', 'issuer').many([(1, new_id(), 1, 1) for _ in range(5000)])
-Wire(c, 'r1s0', 'issuer').many([(1, new_id(), 1, 1) for _ in range(5000)])
+PatientWire(c, 'r0s0', 'issuer').many([(1, new_id(), 1, 1) for _ in range(5000)])
+PatientWire(c, 'r1s0', 'issuer').many([(1, new_id(), 1, 1) for _ in range(5000)])
 
 
 def pay(name, count, outcomes):

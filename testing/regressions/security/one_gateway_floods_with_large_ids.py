@@ -10,8 +10,8 @@ from lib import *
 OK, FIRST_REFUSAL, AUTHORIZE, INCREASE_HOLD, OPEN, BEFORE, AFTER = 1, 64, 1, 8, 16, 70_000, 400
 c = Cluster(sys.argv[1], int(os.environ.get('PORT', 27800)), id_memory='8MiB')
 c.cli('certificate', 'issue', 'rogue', check=True); c.up(0)
-if Wire(c, 'r0s0', 'issuer').one(OPEN, new_id(), 1, 10**12, bytes(8))[0] != OK: give_up('the account was not opened')
-busy, rogue = Wire(c, 'r0s0', timeout=20), Wire(c, 'r0s0', 'rogue', timeout=20)
+if PatientWire(c, 'r0s0', 'issuer').one(OPEN, new_id(), 1, 10**12, bytes(8))[0] != OK: give_up('the account was not opened')
+busy, rogue = PatientWire(c, 'r0s0', timeout=20), PatientWire(c, 'r0s0', 'rogue', timeout=20)
 
 
 def pay(count, at_once):

@@ -15,8 +15,12 @@ import time
 from _operating import CONTROL, Ledger, need, opening, verdict
 from lib import give_up
 
-c = Ledger(spares=3).up(0).whole()
+c = Ledger(spares=3)
+points = c.points(*c.spares)
+c.up(0).whole()
 c.ask(*opening(1, 1000))
+# The split would otherwise be over some milliseconds after its recruits have a manifest.
+copying = points.trap("disk-create", where="/s1-replica/log")
 split = c.procs["split"] = subprocess.Popen([c.bin, "shard", "split", "--shard", "0", "--cluster", c.file], stderr=subprocess.DEVNULL)
 while not (folders := glob.glob(c.dir + "/spare*/members/s1-replica/manifest")) and split.poll() is None:
     time.sleep(0.001)
@@ -25,6 +29,7 @@ c.kill(recruit)
 c.kill("split")
 if "is cancelled" not in c.run("shard", "split", "--cancel").stdout:
     give_up("the split was not cancelled")
+copying.release()
 time.sleep(1)
 for name in c.voters:
     c.kill(name)

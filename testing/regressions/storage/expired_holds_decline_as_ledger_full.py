@@ -18,7 +18,7 @@ import time
 import lib
 
 c = lib.Cluster(sys.argv[1], 7000, voters=3, account_memory="16MiB").up(edges=0)
-issuer, gateway = lib.Wire(c, "r0s0", "issuer"), lib.Wire(c, "r0s0")
+issuer, gateway = lib.PatientWire(c, "r0s0", "issuer"), lib.PatientWire(c, "r0s0")
 issuer.many([(16, lib.new_id(), n, 10**6, bytes(8)) for n in range(1001)])
 expiry, placed = int(time.time() * 1000) + 5000, 0
 
@@ -37,7 +37,7 @@ else:
     lib.give_up("the memory for holds did not fill")
 placed += [it[0] for it in issuer.many([hold(n, expiry) for n in range(1000)])].count(1)
 time.sleep(expiry / 1000 + 7 - time.time())
-gateway = lib.Wire(c, "r0s0")
+gateway = lib.PatientWire(c, "r0s0")
 if "--control" in sys.argv:
     for _ in range(100):
         gateway.one(3, 0, 1000)

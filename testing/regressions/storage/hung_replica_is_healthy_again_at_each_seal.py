@@ -27,7 +27,7 @@ SECONDS, ACCOUNT = 20, 10**9
 c = lib.Cluster(sys.argv[1], 7000, spares=1, voters=3, witness_bytes="128MiB", evict_slow_replicas="false")
 disk = HangingDisk(c, "r0s0")
 c.up(edges=0)
-w, profile = lib.Wire(c, "r1s0", "issuer", timeout=3), os.urandom(4096)
+w, profile = lib.PatientWire(c, "r1s0", "issuer", timeout=3), os.urandom(4096)
 if w.one(16, lib.new_id(), ACCOUNT, 10**9, bytes(8) + profile)[0] != 1:
     lib.give_up("the account was not opened")
 disk.hang_one_call()

@@ -6,7 +6,7 @@ that have no controls. The shard takes a checkpoint and a backup, and both repli
 import re, struct, sys, time
 from lib import *
 c = Cluster(sys.argv[1], 21700, spares=1, log_bytes='16MiB', id_memory='8MiB', account_memory='1MiB', frame_bytes='64KiB', checkpoint_every='64KiB', reserve_disk='false', retry_window_millis=2000, crash_after=400).up(0)
-w, payments = Wire(c, 'r0s0', 'issuer'), {}
+w, payments = PatientWire(c, 'r0s0', 'issuer'), {}
 for first in range(1, 9000, 100):
     if w.many([(16, new_id(), a, 100, bytes(8) + b'x' * 200) for a in range(first, first + 100)])[-1][0] == 9: break
 else: give_up('the shard did not fill')

@@ -62,7 +62,7 @@ try:
     os.close(os.open(log, os.O_RDONLY | os.O_DIRECT))
 except OSError:
     lib.give_up("this file system has no direct I/O")
-w = lib.Wire(c, "r1s0", "issuer")
+w = lib.PatientWire(c, "r1s0", "issuer")
 w.one(16, lib.new_id(), 1, 1000, bytes(8))
 if sum(w.one(1, lib.new_id(), 1, 1)[0] == 1 for _ in range(20)) < 10:
     lib.give_up("the payments were not approved")

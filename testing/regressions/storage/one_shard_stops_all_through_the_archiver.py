@@ -4,7 +4,7 @@ import sys, time
 from lib import *
 c = Cluster(sys.argv[1], 21600, shards=2, spares=1, log_bytes='16MiB', id_memory='64MiB', feed_bytes='4MiB', reserve_disk='false', frame_bytes='64KiB', archiver='"settlement"').up(0)
 c.start('archive', '--to', c.dir + '/archive', '--file-seconds', 1); w = Wire(c, 'r0s0', 'issuer')
-mine = next(a for a in range(1, 99) if w.one(16, new_id(), a, 10**12, bytes(8))[1][1] >> 32 == 0); time.sleep(2)
+mine = next(a for a in range(1, 99) if PatientWire(c, 'r0s0', 'issuer').one(16, new_id(), a, 10**12, bytes(8))[1][1] >> 32 == 0); time.sleep(2)
 if 'control' not in sys.argv: c.kill('r0s1'); c.kill('r1s1')
 paid, last = 0, time.time()
 while paid < 400_000 and time.time() < last + 10:
