@@ -171,7 +171,16 @@ def test_the_guide_shows_what_happens(cluster):
     assert_shows(run(cluster, sys.executable, "-c", python), re.findall(r"(?m)^ *print.*  # (.*)$", python))
     sql = blocks("operating/archive.md", "sql").replace("ledger/", f"{cluster.folder}/")
     eventually("a file", lambda: any(cluster.folder.glob("archive/changes/*/*.parquet")))
-    eventually("the merchant", lambda: ("BAKERY", 1250) in duckdb.sql(sql).fetchall())
+
+    def takings():
+        try:
+            return duckdb.sql(sql).fetchall()
+        except duckdb.Error as error:
+            # The query rightly refuses while a busy host keeps a shard's archive 10 s behind.
+            assert "the archive is behind" in str(error).partition("\n")[0]
+            return []
+
+    eventually("the merchant", lambda: ("BAKERY", 1250) in takings())
 
 
 class Folder:

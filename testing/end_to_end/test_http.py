@@ -4,7 +4,7 @@ from functools import partial
 
 from clients import PASSING_STATUSES, Curl, new_card_number, new_key
 from launcher.processes import SEED
-from processes import Cluster, eventually
+from processes import TIMEOUT, Cluster, eventually
 
 
 def assert_refused(answer, status, outcome, detail=""):
@@ -184,6 +184,7 @@ def test_a_full_batch_is_answered_in_order_and_a_bad_one_not_at_all(curl, card):
 
 def test_schemathesis_finds_the_listener_true_to_its_document(tmp_path):
     options = f"--checks all --seed {SEED} --max-examples 10 --phases coverage,fuzzing --suppress-health-check all --no-color"
+    options += f" --request-timeout {TIMEOUT}"
     with Cluster(tmp_path, crash_after=5000, options="--archive --set card_key=card.key") as cluster:
         command = [sys.executable, "-m", "schemathesis.cli", "run", f"{cluster.http}/openapi.json", *options.split()]
         ran = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)

@@ -252,6 +252,7 @@ fn a_wrong_balance_that_reached_a_checkpoint_is_found_and_replaced_under_checked
 fn a_lost_replica_a_full_disk_a_lost_voter_and_a_restart_of_all_are_each_repaired_under_checked_load() {
     let mut harness = Harness::started(&Layout::small(PAIR));
     let load = harness.checked_load(12);
+    harness.kill_and_fail_over(&["r1s0"]).unwrap();
     harness.wipe(R1S0).unwrap();
     harness.start(R1S0).unwrap();
     harness.wait_until_in_service(PAIR.nodes()).unwrap();
