@@ -32,8 +32,7 @@ fn demand_caught_among(mut runs: impl Iterator<Item = Run>, bug: Bug, checks: &[
         Some((run, run.run(Trace::Off).failure.filter(|failure| checks.contains(&failure.check))?))
     });
     plant(None);
-    let (run, failure) =
-        caught.unwrap_or_else(|| panic!("{bug:?} got past {checks:?} in {MOST_SEEDS} seeds"));
+    let (run, failure) = caught.unwrap_or_else(|| panic!("{bug:?} got past {checks:?} in every seed"));
     println!("{bug:?} was caught by seed {}: {failure}", run.seed);
     assert_eq!(run.run(Trace::Off).failure, None, "it fails without the bug too; replay: {run}");
 }
@@ -168,7 +167,9 @@ fn never_retransmitting_a_gateways_datagram_is_caught() {
 
 #[test]
 fn reusing_a_connections_index_too_soon_is_caught_by_the_routers_own_assertions() {
-    demand_caught(Bug::ReuseConnectionIndex, Profile::Storm, &[Check::Panic]);
+    // About one seed in a hundred shows it.
+    let runs = (0..3 * MOST_SEEDS).map(|seed| Run::plain(seed, Profile::Storm));
+    demand_caught_among(runs, Bug::ReuseConnectionIndex, &[Check::Panic]);
 }
 
 #[test]
