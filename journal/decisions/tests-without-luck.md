@@ -17,6 +17,7 @@
 | The two scripts of `_pledged.py` | Each needs an answer whose record is not yet committed, and had eight tries for that. A trace of the disk's calls showed that over half of the tries miss, as the answer waits for a second batch. That is so even on a quiet machine with slots of 50 ms, and why is not known. It may cost some real answers a second sync. | They have 60 tries for that state, which come before the fault and the verdict. |
 | The tests of `migrate` | The product was wrong. If another local cluster held one of the old ports, a new voter could get a node's port, and the command refused its own file: 5 times in 1,505 runs. | The cluster's own ports are left out of the draw. |
 | `splits/rebuild_during_a_split_asks_for_a_risk.py` | It judged a second rebuild straight after one that had succeeded. That met a replica which was reading or erasing its folder, and said to run it again. For a dropped recruit that erases its folder, "still reading its disk" misleads. | After a success, and for that message alone, it does as the message says. |
+| The scenario `backlog-outlives-its-log` | It is no real process, but a change that shifted the runs made it miss its planted bug, as 8 of 30 seeds did. The replica had kept no backlog. The likely cause is a checkpoint between the witness's silence and its retirement. | Traffic rests until the witness is retired. All of 20 seeds then catch the bug. |
 
 ## Killing a replica whose peer has just been evicted
 
@@ -34,7 +35,10 @@ Its stage took 717 s for 12,900 s of CPU on 32 cores. Three tests of over 300 s 
 That test now tries the same seeds eight at a time, and took 248 s alone. The whole stage has not been timed since. Only its 498th seed of 600 shows the planted bug, so a change in the draws could lose it. The scenario `feed-takes-only-what-is-committed` has replaced it, in 25 s of CPU.
 Our first script evicted the replica, and never showed the bug: a feed sets another history's blocks aside at its next write, long before a readmission. The replica must stay a member, and serve again within the eight slots between two writes. 40 seeds caught the bug after 2 to 41 such rounds, and the script has 150.
 We left the order of the tests on real processes alone, as another order puts other clusters side by side.
-| The scenario `backlog-outlives-its-log` | It is no real process, but a change that shifted the runs made it miss its planted bug, as 8 of 30 seeds did. The replica had kept no backlog. The likely cause is a checkpoint between the witness's silence and its retirement. | Traffic rests until the witness is retired. All of 20 seeds then catch the bug. |
+
+We then counted the seeds that catch each other planted bug, until five had, or fewer among the first few dozen. The rarest is `ReuseConnectionIndex`, with the seeds 149, 185, 237, 349 and 492. The next had five among its first 266.
+A script of reset connections beside a slow disk caught it in 48 seeds of 48. But in one of them a gateway noticed the wrong answer before the router panicked, so four seeds would often disagree on the transcript. We dropped that script, and let the search go on to 1,800 seeds. It still ends at the first that shows the bug.
+Each probe and fault that a campaign must reach was reached by ten of its seeds or more.
 
 ## Which shard has an account
 
@@ -61,9 +65,26 @@ Repetition cannot find a test that fails once in 200 runs, when a full run takes
 | The alerts, and an older list of revocations | A scrape could precede the archiver's first count, and killing `dev` unlocked ports that were still needed. | 1 in 500 each |
 | A backup through a kill | It assumed which replica the backup copies from. | 1 in 100 |
 
+## The regression scripts
+
+We read about 440 of the 479 that CI runs, and ran all at load averages of 50 to 180, with their folders in memory. None failed by chance in that run, so load alone is a poor way to find their races.
+After the changes below, we paused a random replica every 1.5 to 4.5 s, just long enough for an eviction, in the 134 scripts with a short `crash_after`. 130 passed. One flipped a bit in a replica that was then out, and now has calm timing. One did not see `wait` end in 30 s, which we did not trace.
+The other two showed a weakness of the product. Each new epoch starts the wait after an accepted loss afresh (Rule 20), so a shard that changes its epoch every few seconds never serves. That is safe, and was left.
+
+| Race | Change |
+| --- | --- |
+| An evicted node answers `unavailable` at once: about 100 requests for each pause of 100 ms. An edge or a router of its own hid every such pause. Some 35 scripts sent to one node, repeated nothing, and mostly had production timing. | `PatientWire` repeats `unavailable` and `unknown`, with the same ID, at a node that no fault touches. `overloaded` stays an answer. |
+| `restore --configuration` gives up on a voter after half a second. Some 20 scripts ran it straight after starting one, or after a sleep. | The command's launcher waits until the voters listen. |
+| Scripts slept for one or two seconds while an edge started. | Starting an edge waits until it listens. |
+| Three scripts killed one of two replicas with no spare, whose peer might just have been evicted. | `fail_over`, as in the tests of the commands. |
+| One script had 160 ms to kill a recruit before its split was over. | A pause point holds the recruits. |
+| Others read a state once, or ran `accept-loss` once after a sleep. | They wait for that state. |
+
 ## What was not done
+
+The simulator does not run beside the clusters. `SCHED_IDLE` yields only within a scheduling group, the kernel's automatic groups are on, and each script has a session, and so a group, of its own. That is from the kernel's manual, and was not measured.
 
 Running a script again when it could not set its stage would have passed CI at once. It would also have hidden the panic above, which showed only as a lost stage.
 
 `test_archivers.py` waits 90 s for two more files from an archiver whose bucket is moto. With a core for the test, moto answered 46 calls a second, and a file came every 3 to 11 s. At a load average of 500 it answered 12, and the wait ran out. In a whole run of CI the test took 37 s, so we kept the limit.
-`test_archive.py::test_the_guide_shows_what_happens` failed once at that load, and its output was lost. Its query raises an error while a shard's archive lags by 10 s, but we could not show that this was the cause.
+`test_archive.py::test_the_guide_shows_what_happens` failed once at that load, and its output was lost. Its query raises an error while a shard's archive lags by 10 s, but we could not show that this was the cause. The test now waits through that one error. 81 queries beside an archiver that published every second met no other.

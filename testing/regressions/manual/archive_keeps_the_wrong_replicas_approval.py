@@ -20,11 +20,13 @@ from memory import flip
 
 BALANCE, BIT = 0x2A5B6C7, 1 << 26
 AMOUNT = BALANCE + 1000
+# A faulty replica that a busy host has had evicted decides nothing, and so raises no alarm.
+CALM = {"crash_after": 1000, "hung_after": 10000, "evict_slow_replicas": "false"}
 
 
 def attempt(faulty):
     sites = [x for n in range(3) for x in ("--site", f"site{n}=127.0.0.{10 + n}")]
-    c = Deployed(*sites, allow_faults="true", site_round_trip_micros=80_000, retry_window_millis=3000, id_memory="1MiB").begin()
+    c = Deployed(*sites, allow_faults="true", site_round_trip_micros=80_000, retry_window_millis=3000, id_memory="1MiB", **CALM).begin()
     c.run("archiver", "archive")
     c.start("edge0")
     time.sleep(2)
