@@ -16,5 +16,8 @@ There was only a build from source, and eight lines of `install` for each host. 
 | Where is it tested? | In CI. | It takes three release builds, and two more for a git URL. |
 | | **By the command itself.** | CI only packs a stand-in for the programs, and checks the units' paths. |
 
-The one run so far set `opt-level = 1` and no LTO, as the machine was busy. It used `dpkg --root`, so systemd has not started the installed units, and the wheel was loaded only under glibc 2.36.
+The first run set `opt-level = 1` and no LTO, as the machine was busy. It used `dpkg --root`, so systemd has not started the installed units, and the wheel was loaded only under glibc 2.36.
 From a git URL, cargo installed the program, which ran the demo. Pip's part was not finished: the source was a shallow clone, from which git started thousands of nested fetches. The command now refuses such a clone.
+
+At ba567dea both commands passed at the first attempt, with the real release profile and from a full clone, so pip's install from a git URL is now verified too.
+They ran side by side on a busy machine with five jobs each: `cargo xtask package` took 20 minutes, and `--from-git` 14. Systemd and an older glibc are still untried.

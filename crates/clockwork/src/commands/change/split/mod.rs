@@ -41,8 +41,8 @@ pub enum Command {
 }
 
 const AFTER_HELP: &str = "\
-With --json it prints the number of `shards`, and for each of the `splits` the `parent`, the `child`,
-its `replicas`, the last common `slot`, and whether it was `resumed` from an earlier run.";
+With --json it prints the number of `shards`, and for each of the `splits` the `parent`, the \
+`child`, its `replicas`, the last common `slot`, and whether it was `resumed` from an earlier run.";
 
 #[derive(Debug, clap::Args)]
 #[command(group = clap::ArgGroup::new("which").required(true), after_help = AFTER_HELP)]
