@@ -10,7 +10,7 @@ use storage::{Checkpoint, Job, PartId};
 use types::feed::Ranges;
 use types::{
     ArbiterRequest, ClusterId, Decided, Entry, Epoch, Grid, HashKey, Moment, NodeId, Place, Point, ReplicaId,
-    Settings, ShardId, Slot, Tuning, UnixTime,
+    Settings, ShardId, Slot, SlotMark, Tuning, UnixTime,
 };
 
 use crate::{Event, Fatal, Loan};
@@ -61,8 +61,8 @@ pub enum Action {
     Disk(Job),
     /// Apply it where that delays no slot, and hand what it returns to `handle_applied`.
     Apply(Loan),
-    /// Ask the arbiter, and hand exactly one reply to `handle_arbiter`.
-    Arbiter(ArbiterRequest),
+    /// Ask the arbiter, telling it the mark, and hand exactly one reply to `handle_arbiter`.
+    Arbiter(ArbiterRequest, Option<SlotMark>),
     /// Ask another node, and hand its reply, or the failure, to `handle_reply`.
     Call {
         /// Names the call in `handle_reply`.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
-use types::{Incarnation, MachineTime, VersionState};
+use types::{Incarnation, MachineTime, SlotMark, VersionState};
 
 use crate::attendance::FEWEST_MISSES;
 use crate::{Chain, Rank, Record, Seat, VoterId};
@@ -45,12 +45,15 @@ pub struct Request {
     /// Likewise, the voters of its cluster file.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub directory: Option<BTreeSet<VoterId>>,
+    /// Since version 17, how far the slots have come, which the voter should keep (Rule 14).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<SlotMark>,
 }
 
 impl Request {
     /// One that tells of no misses.
     pub fn new(tag: Tag, chain: Chain, base: Option<Rank>, shown: Option<Record>, ask: Ask) -> Self {
-        Self { tag, chain, base, shown, ask, misses: Misses::default(), directory: None }
+        Self { tag, chain, base, shown, ask, misses: Misses::default(), directory: None, mark: None }
     }
 }
 
@@ -88,6 +91,9 @@ pub struct Reply {
     /// In reply to a survey. Releases before 0.4 send none, and so agree to no drop.
     #[serde(default)]
     pub contacts: Contacts,
+    /// Since version 17, the mark that it keeps.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<SlotMark>,
 }
 
 /// What a voter knows of who reaches whom (V8).

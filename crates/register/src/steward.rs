@@ -2,12 +2,13 @@
 //!
 //! Once a second it asks every voter what it has. It then tends each chain whose record does not name its own voter, lists a
 //! silent one, is not the same on all, or has a successor that nobody finishes. A voter with an empty disk learns in this way
-//! which chains there are.
+//! which chains there are. Its requests carry the furthest mark that it has heard, so such a voter has that before a record names it.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
-use types::Moment;
+use types::planted::Bug;
+use types::{Moment, SlotMark};
 
 use crate::attendance::{Attendance, Report};
 use crate::record::everybody;
@@ -29,6 +30,7 @@ pub struct Steward {
     attendance: Attendance,
     /// The records for which each voter had accepted a successor when it last replied.
     pending: BTreeMap<VoterId, BTreeSet<(Chain, Rank)>>,
+    mark: Option<SlotMark>,
     requests: VecDeque<(Peer, Request)>,
 }
 
@@ -44,6 +46,7 @@ impl Steward {
             surveys: 0,
             survey_at: Moment(0),
             pending: BTreeMap::new(),
+            mark: None,
             requests: VecDeque::new(),
         }
     }
@@ -71,7 +74,8 @@ impl Steward {
 
     /// The next request to send.
     pub fn poll_request(&mut self) -> Option<(Peer, Request)> {
-        self.requests.pop_front()
+        let mark = self.mark.filter(|_| !Bug::StewardPassesNoMark.is_planted());
+        self.requests.pop_front().map(|(peer, request)| (peer, Request { mark, ..request }))
     }
 
     /// Lets time pass.
@@ -92,6 +96,7 @@ impl Steward {
             return;
         }
         self.attendance.hear(&reply.from);
+        self.mark = self.mark.max(reply.mark);
         if let Answer::Survey(summaries) = &reply.answer {
             let ranks: BTreeMap<Chain, Rank> = summaries.iter().map(|it| (it.chain, it.rank)).collect();
             let abandoned = self.abandoned(reply.from.peer.id, summaries);

@@ -1,4 +1,4 @@
-//! Every timeout of the register. Safety rests on none of them.
+//! Every timeout of the register. The records' safety rests on none of them.
 
 use std::time::Duration;
 
@@ -33,3 +33,7 @@ pub const SURVEY_EVERY: Duration = Duration::from_secs(1);
 
 /// A steward gives up a call after this long, and makes it again after the next survey.
 pub const UPKEEP_TIMEOUT: Duration = Duration::from_millis(900);
+
+/// A voter writes a mark that is this far beyond the one that it keeps. A member tells it once a second, and a survey syncs it within
+/// another. So the mark on its disk is at most 4 s behind the slots, like the log of an idle shard.
+pub const MARK_EVERY: Duration = Duration::from_secs(2);

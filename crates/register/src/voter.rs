@@ -7,9 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
-use types::{Incarnation, MachineTime, VersionState};
+use types::{Incarnation, MachineTime, SlotMark, VersionState};
 
 use crate::attendance::FEWEST_MISSES;
+use crate::timing::MARK_EVERY;
 use crate::{Answer, Ask, Ballot, Chain, Contacts, Misses, Record, Reply, Request, Seat, Summary, VoterId};
 
 /// One for each number that a voter can have.
@@ -29,16 +30,20 @@ pub struct ChainState {
     pub promised: Ballot,
     /// The last successor that it accepted.
     pub accepted: Option<(Ballot, Record)>,
+    /// Only in the cluster's chain: about the furthest mark that it has been told. That only rises, and so needs no vote.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub mark: Option<SlotMark>,
 }
 
 impl ChainState {
     /// The state of a voter that has just learned of `record`.
     pub fn holding(record: Record) -> Self {
-        Self { chain: record.chain, record: Some(record), promised: Ballot::default(), accepted: None }
+        let empty = Self::empty(record.chain);
+        Self { record: Some(record), ..empty }
     }
 
     fn empty(chain: Chain) -> Self {
-        Self { chain, record: None, promised: Ballot::default(), accepted: None }
+        Self { chain, record: None, promised: Ballot::default(), accepted: None, mark: None }
     }
 }
 
@@ -151,6 +156,7 @@ impl Voter {
 
     /// Any other reply may leave only once every change up to now is durable, those of earlier requests too.
     pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
+        request.mark.into_iter().for_each(|mark| self.raise_mark(mark));
         let answer = self.answer(request);
         let is_named = self.record(request.chain).is_some_and(|it| it.names(&self.seat));
         Reply {
@@ -166,12 +172,25 @@ impl Voter {
             } else {
                 Contacts::default()
             },
+            mark: self.mark(),
         }
     }
 
     /// What has changed since the last call, and must be written.
     pub fn take_changes(&mut self) -> Vec<ChainState> {
         std::mem::take(&mut self.changed).iter().map(|chain| self.chains[chain].clone()).collect()
+    }
+
+    fn mark(&self) -> Option<SlotMark> {
+        self.chains.get(&Chain::Cluster)?.mark
+    }
+
+    /// A mark that comes with a read is durable by the next survey, as that waits for the disk.
+    fn raise_mark(&mut self, mark: SlotMark) {
+        if self.mark().is_none_or(|kept| mark.time - kept.time >= MARK_EVERY) {
+            let state = self.chains.get(&Chain::Cluster).cloned();
+            self.store(ChainState { mark: Some(mark), ..state.unwrap_or(ChainState::empty(Chain::Cluster)) });
+        }
     }
 
     fn note_survey(&mut self, Request { tag, misses, directory, .. }: &Request) -> Contacts {
@@ -220,7 +239,8 @@ impl Voter {
     fn learn(&mut self, record: &Record) {
         let own = self.record(record.chain).map(|it| it.rank);
         if own < Some(record.rank) || (Bug::AnyRecordClearsVotes.is_planted() && own == Some(record.rank)) {
-            self.store(ChainState::holding(record.clone()));
+            let mark = self.chains.get(&record.chain).and_then(|it| it.mark);
+            self.store(ChainState { mark, ..ChainState::holding(record.clone()) });
             if record.chain == Chain::Cluster {
                 self.versions = record.versions();
             }

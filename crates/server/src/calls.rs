@@ -17,7 +17,7 @@ use net::{Link, Server, Service, Terms};
 use protocol::{BackupReadRequest, CallId, CopyReply, PeerRequest};
 use serde::{Deserialize, Serialize};
 use tls::{Credentials, Role, Session};
-use types::{ArbiterReply, ArbiterRequest, Grid, NodeId, ShardId};
+use types::{ArbiterReply, ArbiterRequest, Grid, NodeId, ShardId, SlotMark};
 
 use crate::backups::{self, Restorable};
 use crate::directory::{Directory, TransferPort};
@@ -150,7 +150,7 @@ impl IdleLinks {
 pub(crate) fn start_arbiter_caller(
     cluster: &Cluster,
     mut gate: Gate,
-    requests: Receiver<(Life, ArbiterRequest)>,
+    requests: Receiver<(Life, ArbiterRequest, Option<SlotMark>)>,
     credentials: Credentials,
     inbox: Inbox,
 ) -> Result<(), NodeError> {
@@ -162,11 +162,11 @@ pub(crate) fn start_arbiter_caller(
         }
         // A node keeps calling through an outage. Its log gets a line whenever the reason changes, as each has its own remedy.
         let mut logged: Option<(Instant, String)> = None;
-        for (life, request) in requests {
+        for (life, request, mark) in requests {
             if let ArbiterRequest::Swap(configuration) = &request {
                 _ = pause::at("swap", configuration.shard.0);
             }
-            let report = arbiter.ask(&request);
+            let report = arbiter.ask_with(&request, mark);
             let verdict = match &report {
                 Ok(report) => gate.pass(report),
                 Err(ArbiterError::WrongRelease(why)) => Err((*why).into()),

@@ -481,10 +481,10 @@ impl router::Driver for Driver {
                 self.ledger_thread.insert(thread).lend(life, loan);
             }
             Action::Discard(ledger) => self.members().disk(member).discard(ledger),
-            Action::Arbiter(request) => {
+            Action::Arbiter(request, mark) => {
                 let (life, is_cut) =
                     (self.life(member), !self.network.reaches_arbiter(self.clock.monotonic()));
-                if is_cut || !self.members().ask_arbiter(life, request) {
+                if is_cut || !self.members().ask_arbiter(life, request, mark) {
                     self.failed_calls.push(Input::Arbiter(life, ArbiterReply::Unreachable));
                 }
             }

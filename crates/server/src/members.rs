@@ -11,7 +11,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use net::host::Priority;
 use protocol::{CallId, PeerRequest};
 use tls::Credentials;
-use types::{ArbiterRequest, Configuration, Grid, MemberId, NodeId};
+use types::{ArbiterRequest, Configuration, Grid, MemberId, NodeId, SlotMark};
 
 use crate::NodeError;
 use crate::calls::{self, Outgoing};
@@ -44,7 +44,7 @@ struct Open {
 pub(crate) struct Members {
     open: BTreeMap<MemberId, Open>,
     ever_opened: u64,
-    arbiter_callers: Vec<Sender<(Life, ArbiterRequest)>>,
+    arbiter_callers: Vec<Sender<(Life, ArbiterRequest, Option<SlotMark>)>>,
     sources: BTreeMap<NodeId, WorkQueue<Outgoing>>,
     /// Those whose folders have been opened in some life.
     with_folders: BTreeSet<MemberId>,
@@ -126,8 +126,8 @@ impl Members {
     }
 
     /// False if too many requests are waiting already.
-    pub(crate) fn ask_arbiter(&self, life: Life, request: ArbiterRequest) -> bool {
-        self.arbiter_callers[self.open[&life.member].caller].try_send((life, request)).is_ok()
+    pub(crate) fn ask_arbiter(&self, life: Life, request: ArbiterRequest, mark: Option<SlotMark>) -> bool {
+        self.arbiter_callers[self.open[&life.member].caller].try_send((life, request, mark)).is_ok()
     }
 
     /// False if too many calls to that source are waiting already.
@@ -158,7 +158,7 @@ impl Means {
         }
     }
 
-    fn start_arbiter_caller(&self, requests: Receiver<(Life, ArbiterRequest)>) {
+    fn start_arbiter_caller(&self, requests: Receiver<(Life, ArbiterRequest, Option<SlotMark>)>) {
         let Self { folders: Folders { cluster, me, has_neighbours, .. }, credentials, inbox, .. } = self;
         let gate = Gate::new(cluster, *me, *has_neighbours);
         if let Err(error) =

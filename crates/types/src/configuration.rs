@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Buckets, ClusterId, Digest, Epoch, Grid, HashKey, Incarnation, MachineTime, Place, Point, ReplicaId,
-    ReplicaSet, Schedule, Scope, Settings, ShardId, ShardMap, Slot, Split, Version, tagged,
+    ReplicaSet, Schedule, Scope, Settings, ShardId, ShardMap, Slot, SlotMark, Split, Version, tagged,
 };
 
 /// Who one shard's members are, and where each of its earlier epochs ended. An epoch has exactly one configuration.
@@ -465,6 +465,8 @@ pub enum ArbiterReply {
         clocks: Vec<MachineTime>,
         /// The newest version that any of them knows the cluster to use.
         version_in_use: Version,
+        /// The furthest mark that any of them has.
+        mark: Option<SlotMark>,
     },
     /// The voters have no record of the shard. Only an operator's command gives them one.
     NotBegun,

@@ -84,6 +84,14 @@ pub enum Bug {
     JoinRightAfterGuess,
     /// Rule 14: a shard that has just been finalized places requests by the date, although other shards' slots are far beyond it.
     PlaceByDatedClock,
+    /// Rule 14: after a cold start a replica guesses from its own log, and not from the voters' mark.
+    GuessByOwnLogAlone,
+    /// Rule 14: the voters hear how far the slots have come only when an epoch begins.
+    MarkOnlyInSwaps,
+    /// Rule 14: they hear it only from members, and so some time after a cold start has begun to answer.
+    MarkOnlyInReads,
+    /// Rule 14: a voter with an empty disk does not get the mark from the others.
+    StewardPassesNoMark,
     /// Rule 4: a pledge holds back checkpoints even after another replica's has shown it to be wrong.
     ExcusedPledgeHoldsBack,
     /// Rule 4: a joiner whose pledge differs from its replay waits for a record that its log has no space for.

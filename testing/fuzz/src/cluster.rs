@@ -216,7 +216,7 @@ impl Cluster {
                     Err(_) => _ = self.kill(me),
                 }
             }
-            Action::Arbiter(request) => {
+            Action::Arbiter(request, _) => {
                 let reply = self.arbitrate(&request);
                 self.node(me).expect("only a running node acts").handle_arbiter(now, reply);
             }
@@ -243,6 +243,7 @@ impl Cluster {
         let reply = ArbiterReply::Current {
             version_in_use: Default::default(),
             configuration: stored.clone(),
+            mark: None,
             clocks: vec![types::MachineTime::fresh(u32::MAX, self.now.wall)],
         };
         match self.edits_for(Channel::Arbiter) {

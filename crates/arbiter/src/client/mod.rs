@@ -17,7 +17,8 @@ use register::{Call, Chain, Found, Outcome, Record, VoterId};
 pub use survey::{VoterState, VoterStatus, check_release, unlisted_voters};
 use tls::Credentials;
 use types::{
-    ArbiterReply, ArbiterRequest, Configuration, MachineTime, ShardId, Version, VersionState, tagged,
+    ArbiterReply, ArbiterRequest, Configuration, MachineTime, ShardId, SlotMark, Version, VersionState,
+    tagged,
 };
 
 use crate::links::Links;
@@ -42,12 +43,23 @@ pub fn connect(cluster: &Cluster, credentials: Credentials) -> Arbiter {
 impl Arbiter {
     /// Reads or swaps, within [`CALL_TIMEOUT`].
     pub fn ask(&mut self, request: &ArbiterRequest) -> Result<Report, ArbiterError> {
+        self.ask_with(request, None)
+    }
+
+    /// The same, and tells the voters how far the slots have come.
+    pub fn ask_with(
+        &mut self,
+        request: &ArbiterRequest,
+        mark: Option<SlotMark>,
+    ) -> Result<Report, ArbiterError> {
+        let chain = Chain::Shard(request.shard());
+        self.proposers.set_mark(chain, mark);
         let call = match request {
             ArbiterRequest::Swap(next) => Call::swap(next),
             ArbiterRequest::Read(_) => Call::Read,
             ArbiterRequest::Prepare(_) => Call::Prepare,
         };
-        let outcome = self.proposers.call(Chain::Shard(request.shard()), call, CALL_TIMEOUT)?;
+        let outcome = self.proposers.call(chain, call, CALL_TIMEOUT)?;
         self.proposers.report(outcome)
     }
 
@@ -159,6 +171,7 @@ impl Proposers {
         Ok(Report {
             configuration: configuration_of(&outcome)?,
             clocks: outcome.clocks,
+            mark: outcome.mark,
             versions: self.versions(),
         })
     }
@@ -183,6 +196,8 @@ pub struct Report {
     pub configuration: Option<Configuration>,
     /// The voters' wall clocks, one for each machine. Of a voter that was not in the quorum it is the last recent reading.
     pub clocks: Vec<MachineTime>,
+    /// The furthest of their marks.
+    pub mark: Option<SlotMark>,
     /// The latest that any voter has said of versions, in this call or an earlier one.
     pub versions: Option<VersionState>,
 }
@@ -197,12 +212,13 @@ impl Report {
 
 impl From<Report> for ArbiterReply {
     fn from(report: Report) -> Self {
-        let (version_in_use, Report { configuration, clocks, .. }) =
+        let (version_in_use, Report { configuration, clocks, mark, .. }) =
             (report.version_in_use().unwrap_or_default(), report);
         configuration.map_or(Self::NotBegun, |configuration| Self::Current {
             version_in_use,
             configuration,
             clocks,
+            mark,
         })
     }
 }

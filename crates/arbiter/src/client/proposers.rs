@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use config::{Cluster, Follower};
 use register::{Call, Chain, Found, Outcome, Proposer, Record, Reply, Seat, VoterId};
-use types::{Incarnation, Moment, VersionState, Versions};
+use types::{Incarnation, Moment, SlotMark, VersionState, Versions};
 
 use crate::ArbiterError;
 use crate::links::Transport;
@@ -46,6 +46,11 @@ impl Proposers {
     /// Takes a record that is known to be chosen. The next call on its chain shows it to the voters that lack it.
     pub fn learn(&mut self, record: &Record) {
         self.of(record.chain).learn(record);
+    }
+
+    /// Has the later calls on `chain` tell the voters this.
+    pub fn set_mark(&mut self, chain: Chain, mark: Option<SlotMark>) {
+        self.of(chain).set_mark(mark);
     }
 
     /// Each call gives it the voters and the timeout.

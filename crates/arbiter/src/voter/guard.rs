@@ -48,7 +48,10 @@ impl Guard {
     }
 
     fn has_right(&self, caller: &Identity, request: &Request, records: Records) -> bool {
-        let Request { chain, base, shown, ask, .. } = request;
+        let Request { chain, base, shown, ask, mark, .. } = request;
+        if mark.is_some() && !matches!(caller.role(), Role::Node | Role::Spare | Role::Arbiter) {
+            return false;
+        }
         if shown.is_none() && matches!(ask, Ask::Read | Ask::Survey) {
             return true;
         }
@@ -86,7 +89,7 @@ impl Guard {
 #[cfg(test)]
 mod tests {
     use register::{Ballot, DiskId, Life, Peer, Rank, Seat, Tag, VoterId, value_of};
-    use types::{Epoch, HashKey, Incarnation, Settings, ShardId};
+    use types::{Epoch, HashKey, Incarnation, Settings, ShardId, SlotMark, UnixTime};
 
     use super::*;
 
@@ -159,6 +162,21 @@ mod tests {
         assert!(may_swap(&first, &split));
         assert!(!may_swap(&first, &unsplit));
         assert!(!may_swap(&Configuration { slot_offset: 1, ..first.clone() }, &split));
+    }
+
+    #[test]
+    fn only_those_who_close_slots_and_the_voters_tell_a_mark() {
+        let mark = Some(SlotMark { time: UnixTime(9), wall: UnixTime(1) });
+        let tag = Tag { asker: Incarnation(1), step: 1 };
+        let request = Request { mark, ..Request::new(tag, Chain::Shard(ShardId(0)), None, None, Ask::Read) };
+        let may = |(name, role)| {
+            GUARD.allows(&Identity::new(GUARD.cluster, role, name).unwrap(), &request, &|_| None)
+        };
+        assert_eq!(
+            [("r0s1", Role::Node), ("spare0", Role::Spare), ("arbiter", Role::Arbiter)].map(may),
+            [true; 3]
+        );
+        assert_eq!([("router0", Role::Router), ("operator", Role::Operator)].map(may), [false; 2]);
     }
 
     #[test]

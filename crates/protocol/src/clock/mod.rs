@@ -8,6 +8,7 @@
 //! A node's `Timekeeper` owns both, and sees the rest of the node only as a `Hearing`.
 
 pub mod dated;
+pub mod guess;
 mod hearing;
 mod peer_clock;
 mod slot_clock;

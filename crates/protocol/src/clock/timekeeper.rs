@@ -1,8 +1,8 @@
 //! All that a node keeps about time: whose slot clocks it follows, and what its frames say of the wall clocks.
 //!
 //! The slot clock is steered across shards, since all share one schedule (Rule 14). Members' clocks have the say. While no member
-//! is heard, as when a cluster starts, each node's log says how far the slots may have come. A clock that is short of that makes a
-//! *guess*, and all follow the first node among those that are furthest on. A process listens for a while after it has set its clock
+//! is heard, as when a cluster starts, each node's log and the voters' mark say how far the slots may have come. A clock that is short of that makes a
+//! [`guess`], and all follow the first node among those that are furthest on. A process listens for a while after it has set its clock
 //! or guessed, before it offers to be a member, so that shards keep one time from their first answers on.
 //!
 //! Steering goes on without a process that is paused, and a jump of its monotonic clock looks the same. So a member that wakes from
@@ -15,13 +15,14 @@ use std::time::Duration;
 
 use ledger::Calendar;
 use types::planted::Bug;
-use types::{Moment, ReplicaId, Steadiness, UnixTime, Version};
+use types::{Moment, ReplicaId, SlotMark, Steadiness, UnixTime, Version};
 
 use super::dated::DatedSlots;
+use super::guess::{self, HeardMark, Trace};
 use super::hearing::{Hearing, RECENT_FOR};
 use super::slot_clock::{FAR, Pacers, SlotClock, time_to_part};
 use super::wall_time::WallTime;
-use super::{PACERS, Reading, TOLERANCE, Vote, difference, shifted};
+use super::{PACERS, Reading, Vote, difference, shifted};
 use crate::context::Context;
 use crate::transport::datagram::Clocks;
 use crate::{Contradictor, Event, Now, Timing};
@@ -49,6 +50,9 @@ pub struct Timekeeper {
     set_at: Option<Moment>,
     /// Whether it has been a member or heard one. Until then the slot clock is a guess.
     has_met_member: bool,
+    mark: HeardMark,
+    /// How far that mark will take the slot clock once it no longer tells the date.
+    owed: Option<UnixTime>,
     /// When it last woke from a pause in which its slot clock may have parted from the other shards'.
     woke_at: Option<Moment>,
     /// When its last long pause ended, by the monotonic clock. Earlier readings would be carried across a jump.
@@ -81,6 +85,8 @@ impl Timekeeper {
             slot_clock: SlotClock::default(),
             set_at: None,
             has_met_member: false,
+            mark: HeardMark::default(),
+            owed: None,
             woke_at: None,
             resumed_at: now.monotonic,
             unbroken_since: now.monotonic,
@@ -108,7 +114,8 @@ impl Timekeeper {
         cx.has_other_shards
             && !cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
-            && (self.set_at.is_none_or(is_listening) || self.guess(hearing).is_some())
+            && (self.set_at.is_none_or(is_listening)
+                || (!self.is_dated && self.guess(hearing, self.mark.latest()).is_some()))
     }
 
     /// Whether it is a member that has just woken from a long pause.
@@ -150,6 +157,20 @@ impl Timekeeper {
     /// Takes what such a question has told.
     pub fn hear_follower(&mut self, time: UnixTime) {
         self.followers_time = self.followers_time.max(time);
+    }
+
+    /// What the voters should keep for a cold start of another shard.
+    pub fn mark(&self, hearing: Hearing<'_>) -> Option<SlotMark> {
+        let is_needed = hearing.cx.has_other_shards && !hearing.cx.is_witness() && !self.is_dated;
+        let time = self.time_for_others(hearing).filter(|_| is_needed)?;
+        Some(SlotMark { time, wall: self.date(hearing.now) })
+    }
+
+    /// Takes the mark that a quorum of them has shown.
+    pub fn hear_mark(&mut self, Hearing { now, cx, .. }: Hearing<'_>, mark: Option<SlotMark>) {
+        if !Bug::GuessByOwnLogAlone.is_planted() {
+            self.mark.hear(cx, self.steered(now), mark);
+        }
     }
 
     /// What a heartbeat tells `peer`.
@@ -328,10 +349,19 @@ impl Timekeeper {
         self.jump_to_come = Duration::ZERO;
         if self.is_dated {
             self.dated.steer(&mut self.slot_clock, hearing, &heard);
+            if !self.has_met_member {
+                let is_past = |mark: &SlotMark, vote: &Vote| {
+                    vote.is_member && vote.shard != cx.shard() && mark.time - vote.reading.time <= FAR
+                };
+                let mark = self.mark.latest().filter(|mark| !heard.iter().any(|vote| is_past(mark, vote)));
+                (self.owed, self.has_met_member) = (self.guess(hearing, mark), hearing.is_member);
+            }
             let members = heard.iter().filter(|vote| vote.is_member);
             let leads = members.map(|vote| vote.reading.estimate(now.monotonic).earliest - self.steered(now));
+            let leads = leads.chain(self.owed.map(|it| it - self.steered(now)));
             self.jump_to_come = leads.filter(|&it| it > FAR).max().unwrap_or_default();
         } else {
+            let owed = self.owed.take().filter(|_| self.has_met_member);
             heard.retain(|vote| vote.reading.heard_at >= self.resumed_at);
             self.follow(hearing, &heard);
             // The clock layer's error is in the slots that were logged, and must not be added again and again.
@@ -340,8 +370,8 @@ impl Timekeeper {
                 .filter(|&it| it - self.schedule_time(now) > FAR && !Bug::ClockStaysBehindLog.is_planted());
             let told = Some(followers_time)
                 .filter(|&it| it - self.steered(now) > FAR && !Bug::PacersIgnoreFollowers.is_planted());
-            self.slot_clock
-                .reach(now.monotonic, logged.max(told).max(self.guess(hearing)).unwrap_or_default());
+            let guess = self.guess(hearing, self.mark.unexplained(cx)).max(owed);
+            self.slot_clock.reach(now.monotonic, logged.max(told).max(guess).unwrap_or_default());
             if !self.has_met_member
                 && self.steered(now) - before > FAR
                 && !Bug::JoinRightAfterGuess.is_planted()
@@ -377,22 +407,25 @@ impl Timekeeper {
         );
     }
 
-    /// Where its clock must jump to, if it has met no member and is short of the slots that other shards may have used. Those have had as long
-    /// as the wall clocks say, and may have been a little further on when all stopped. A guess that is too late only wastes slots, so it goes
-    /// far enough beyond that to satisfy the other shards' logs too.
-    fn guess(&self, Hearing { now, cx, calendar, logged, .. }: Hearing<'_>) -> Option<UnixTime> {
+    /// Where its clock must jump to, if it has met no member and is short of the slots that its log or this `mark` suggests.
+    fn guess(
+        &self,
+        Hearing { now, cx, calendar, logged, .. }: Hearing<'_>,
+        mark: Option<SlotMark>,
+    ) -> Option<UnixTime> {
         let leaves_it_to_first = Bug::OnlyFirstShardGuesses.is_planted() && cx.shard().0 > 0;
-        if self.has_met_member || self.is_dated || cx.is_witness() || leaves_it_to_first {
+        if self.has_met_member || cx.is_witness() || leaves_it_to_first {
             return None;
         }
-        let last_lead = calendar
+        let lead = calendar
             .filter(|it| it.slot_time > UnixTime(0))
             .map_or(0, |it| difference(it.slot_time.0, it.wall.0));
-        let by_walls = self.wall.map(|it| shifted(it.time, last_lead));
-        let logged = logged.filter(|_| cx.has_other_shards && !Bug::GuessByWallClocksAlone.is_planted());
-        let used = by_walls.max(logged.map(|it| it + Calendar::LONGEST_STEP))?;
-        let is_short = self.slot_clock.short_of(now.monotonic, used) > TOLERANCE / 2;
-        is_short.then(|| logged.map_or(used, |_| used + Calendar::LONGEST_STEP))
+        // Dated slots are near the date, whatever the log has.
+        let own = Trace { lead, last: logged.filter(|_| cx.has_other_shards) };
+        let traces = Some(own).filter(|_| !self.is_dated).into_iter().chain(mark.map(Trace::from));
+        guess::beyond(traces, self.wall.map(|it| it.time), |used| {
+            self.slot_clock.short_of(now.monotonic, used)
+        })
     }
 
     /// Once a slot, for an open replica: returns whether its own wall clock is far ahead of the date that it would log.

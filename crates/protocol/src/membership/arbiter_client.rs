@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use types::planted::Bug;
-use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, MachineTime, Moment, UnixTime};
+use types::{ArbiterReply, ArbiterRequest, Configuration, Epoch, MachineTime, Moment, SlotMark, UnixTime};
 
 use crate::clock::Reading;
 use crate::context::Context;
@@ -64,6 +64,8 @@ pub struct ArbiterClient {
     risk: Risk,
     /// How long the last few reads took that a quorum answered.
     call_times: [Duration; 4],
+    /// The node's slot clock as of the last tick, and whether it closed slots by that.
+    mark: Option<(SlotMark, bool)>,
 }
 
 impl ArbiterClient {
@@ -152,6 +154,11 @@ impl ArbiterClient {
         }
     }
 
+    /// A member tells the voters its mark with every request. Any other node does so with a swap, as that may make it one (Rule 14).
+    pub fn set_mark(&mut self, mark: Option<SlotMark>, is_member: bool) {
+        self.mark = mark.map(|it| (it, is_member));
+    }
+
     pub fn is_free(&self) -> bool {
         self.in_flight.is_none()
     }
@@ -187,7 +194,12 @@ impl ArbiterClient {
     pub(super) fn ask(&mut self, cx: &mut Context, request: ArbiterRequest) {
         let earlier = self.in_flight.replace((request.clone(), Stamp::of(cx.now)));
         assert!(earlier.is_none(), "one request at a time");
-        cx.act(Action::Arbiter(request));
+        let tells = |&(_, is_member): &_| match request {
+            ArbiterRequest::Swap(_) => !Bug::MarkOnlyInReads.is_planted(),
+            _ => is_member && !Bug::MarkOnlyInSwaps.is_planted(),
+        };
+        let mark = self.mark.filter(tells).map(|(mark, _)| mark);
+        cx.act(Action::Arbiter(request, mark));
     }
 
     fn take_clocks(&mut self, cx: &Context, now: Now, asked_at: Stamp, reply: &ArbiterReply) {

@@ -46,6 +46,7 @@ mod tests {
         assert_eq!(marked.fingerprint(), plain.fingerprint());
         let showing = |it: &Configuration| ArbiterReply::Current {
             version_in_use: Default::default(),
+            mark: None,
             configuration: it.clone(),
             clocks: vec![],
         };

@@ -19,6 +19,9 @@ impl Node {
     /// Takes the reply to an [`Action::Arbiter`](crate::Action::Arbiter).
     pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
         self.observe(now);
+        if let ArbiterReply::Current { mark, .. } = reply {
+            self.with_timekeeper(now, |timekeeper, hearing| timekeeper.hear_mark(hearing, mark));
+        }
         let Some(reply) = self.look_through_parent(now, reply) else { return };
         if let ArbiterReply::Current { configuration, .. } = &reply
             && let Err(why) = self.check_configuration(configuration)

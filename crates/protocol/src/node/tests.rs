@@ -63,7 +63,7 @@ fn a_configuration_that_the_node_cannot_follow_stops_it_with_a_message() {
         let clocks = vec![MachineTime::fresh(9, NOW.wall)];
         node.handle_arbiter(
             NOW,
-            ArbiterReply::Current { configuration, clocks, version_in_use: Default::default() },
+            ArbiterReply::Current { configuration, clocks, version_in_use: Default::default(), mark: None },
         );
         let mut actions = std::iter::from_fn(|| node.poll_action());
         assert!(actions.any(|action| matches!(action, Action::Stop(fatal) if fatal == why)));
@@ -79,7 +79,12 @@ fn rule_7_a_peer_with_another_configuration_of_the_same_epoch_is_not_heard() {
             let clocks = vec![MachineTime::fresh(9, NOW.wall)];
             node.handle_arbiter(
                 NOW,
-                ArbiterReply::Current { configuration, clocks, version_in_use: Default::default() },
+                ArbiterReply::Current {
+                    configuration,
+                    clocks,
+                    version_in_use: Default::default(),
+                    mark: None,
+                },
             );
             node.advance(NOW, || true);
             node

@@ -168,6 +168,7 @@ impl Node {
         let Timing { slot, close_lead, .. } = self.cx.timing;
         let before = self.schedule_time(now) + close_lead;
         self.with_timekeeper(now, Timekeeper::steer);
+        self.arbiter_client.set_mark(self.timekeeper.mark(self.hearing(now)), self.is_member());
         let after = self.schedule_time(now) + close_lead;
         if let Some(configuration) =
             self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use types::{Configuration, MachineTime, UnixTime};
+use types::{Configuration, MachineTime, SlotMark, UnixTime};
 
 use crate::quorum::most_tolerance;
 use crate::record::{configuration_in, versions_in};
@@ -164,6 +164,8 @@ pub struct Outcome {
     pub found: Found,
     /// The wall clocks of the voters that replied during the call, one for each machine.
     pub clocks: Vec<MachineTime>,
+    /// The furthest of their marks.
+    pub mark: Option<SlotMark>,
 }
 
 /// What a call found.

@@ -21,7 +21,7 @@ pub use call::{Call, Follows, Found, Outcome, Upkeep};
 use pace::Pace;
 use round::Round;
 use types::planted::Bug;
-use types::{Digest, Incarnation, MachineTime, Moment};
+use types::{Digest, Incarnation, MachineTime, Moment, SlotMark};
 
 use crate::quorum::{Vote, most_tolerance};
 use crate::record::everybody;
@@ -43,6 +43,8 @@ pub struct Proposer {
     counter: u64,
     steps: u64,
     pace: Pace,
+    /// What its requests tell the voters.
+    mark: Option<SlotMark>,
     running: Option<Running>,
     /// A round on the base that has a quorum's promises, and has proposed nothing.
     prepared: Option<Round>,
@@ -56,6 +58,8 @@ struct Running {
     first_step: u64,
     gives_up_at: Moment,
     clocks: BTreeMap<u32, MachineTime>,
+    /// The furthest that a voter has shown.
+    mark: Option<SlotMark>,
     /// How often it has given way to a rival.
     setbacks: u32,
     /// Whether a voter has accepted a successor to the base, so that a mere read may never end.
@@ -78,6 +82,7 @@ impl Proposer {
             counter: 0,
             steps: 0,
             pace: Pace::default(),
+            mark: None,
             running: None,
             prepared: None,
             requests: VecDeque::new(),
@@ -93,6 +98,11 @@ impl Proposer {
     /// Gives the later calls so much time.
     pub fn set_timeout(&mut self, timeout: Duration) {
         self.timeout = timeout;
+    }
+
+    /// Has the later calls tell the voters how far the slots have come.
+    pub fn set_mark(&mut self, mark: Option<SlotMark>) {
+        self.mark = mark;
     }
 
     /// The latest record that it knows to be chosen.
@@ -116,6 +126,7 @@ impl Proposer {
             first_step: self.steps + 1,
             gives_up_at: now + self.timeout + self.pace.time_for_call(now),
             clocks: BTreeMap::new(),
+            mark: None,
             setbacks: 0,
             has_met_pending: false,
             has_surveyed: false,
@@ -161,7 +172,7 @@ impl Proposer {
 
     /// Takes a voter's reply.
     pub fn handle(&mut self, now: Moment, reply: Reply) {
-        let Reply { tag, chain, from, forebears, clock, answer, .. } = reply;
+        let Reply { tag, chain, from, forebears, clock, answer, mark, .. } = reply;
         if tag.asker != self.own || chain != self.chain {
             return;
         }
@@ -171,6 +182,7 @@ impl Proposer {
         let Some(mut running) = self.running.take() else { return };
         if tag.step >= running.first_step {
             running.clocks.insert(clock.machine, clock);
+            running.mark = running.mark.max(mark);
         }
         if has_learned {
             running.rebase();
@@ -247,7 +259,8 @@ impl Proposer {
 
     fn request(&self, step: u64, ask: Ask, shows: bool) -> Request {
         let shown = self.base.as_ref().filter(|_| shows).cloned();
-        Request::new(Tag { asker: self.own, step }, self.chain, self.rank(), shown, ask)
+        let tag = Tag { asker: self.own, step };
+        Request { mark: self.mark, ..Request::new(tag, self.chain, self.rank(), shown, ask) }
     }
 
     fn send(&mut self, now: Moment, round: &mut Round) {
@@ -401,7 +414,8 @@ impl Proposer {
     }
 
     fn end(&mut self, running: Running, found: Found) {
-        self.outcome = Some(Outcome { found, clocks: running.clocks.into_values().collect() });
+        self.outcome =
+            Some(Outcome { found, clocks: running.clocks.into_values().collect(), mark: running.mark });
     }
 }
 

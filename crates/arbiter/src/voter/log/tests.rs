@@ -14,7 +14,7 @@ fn open(folder: &TempDir) -> Log {
 
 fn promise(log: &mut Log, counter: u64) -> io::Result<()> {
     let promised = Ballot { counter, ..Ballot::default() };
-    log.append(vec![ChainState { chain: Chain::Cluster, record: None, promised, accepted: None }])
+    log.append(vec![ChainState { chain: Chain::Cluster, record: None, promised, accepted: None, mark: None }])
 }
 
 /// Its disk, and the last promise on it.

@@ -60,8 +60,12 @@ impl Scene {
 
     fn call_arbiter(&mut self, has_replied: bool) {
         let (now, configuration) = (self.cx.now, self.configuration.clone());
-        let current =
-            ArbiterReply::Current { configuration, clocks: vec![], version_in_use: Default::default() };
+        let current = ArbiterReply::Current {
+            configuration,
+            clocks: vec![],
+            version_in_use: Default::default(),
+            mark: None,
+        };
         let reply = if has_replied { current } else { ArbiterReply::Unreachable };
         self.arbiter.ask(&mut self.cx, ArbiterRequest::Read(self.configuration.shard));
         self.arbiter.handle_reply(&mut self.cx, now, Some(&self.configuration), reply);

@@ -128,7 +128,7 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
     let mut now = Now::default();
     let mut node = Node::new(config, types::MemberId { shard: ShardId(0), replica: ReplicaId(0) }, now);
     let mut run_until_it_asks = |node: &mut Node| {
-        while !std::iter::from_fn(|| node.poll_action()).any(|it| matches!(it, crate::Action::Arbiter(_))) {
+        while !std::iter::from_fn(|| node.poll_action()).any(|it| matches!(it, crate::Action::Arbiter(..))) {
             now.monotonic = now.monotonic + Settings::default().slot();
             node.advance(now, || true);
         }
@@ -138,6 +138,7 @@ fn a_reply_that_was_on_its_way_when_the_node_testified_is_discarded() {
         configuration: configuration(epoch),
         clocks: vec![],
         version_in_use: Default::default(),
+        mark: None,
     };
 
     let now = run_until_it_asks(&mut node);

@@ -12,13 +12,14 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Nine models stand apart: [`results`] for Rule 4, [`calendars`] and [`leaps`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Ten models stand apart: [`results`] for Rule 4, [`calendars`] and [`leaps`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] and [`cold_starts`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
 mod bounds;
 mod calendars;
 mod changes;
+mod cold_starts;
 mod leaps;
 mod model;
 mod operator;
@@ -133,6 +134,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
     if !args.witnesses {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
+        checks.extend(searches!(cold_starts::ColdStarts::SUITE, identity));
         checks.extend(searches!(calendars::Calendars::SUITE, identity));
         checks.extend(searches!(leaps::Leaps::SUITE, identity));
         checks.extend(searches!(results::Results::SUITE, identity));

@@ -216,6 +216,7 @@ impl State {
             proposer.handle(
                 Moment(0),
                 Reply {
+                    mark: None,
                     tag,
                     chain: CHAIN,
                     from,
@@ -353,6 +354,7 @@ impl Model for Bounds {
                     proposer.handle(
                         Moment(0),
                         Reply {
+                            mark: None,
                             tag,
                             chain: CHAIN,
                             from,
