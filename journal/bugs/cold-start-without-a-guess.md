@@ -22,8 +22,8 @@ That alone would part the shards, as each would begin at its own guess. Three mo
 
 **Cost.** A cold start of several shards may take 50 ms longer, and wastes up to 10 s of slots instead of 5.
 
-**What is left.** [A shard that was down for two cold starts](shard-that-was-down-reuses-slots.md) guesses too little. Only the first 21 nodes are asked for the time. If none of them has a log yet, two shards beyond them can guess differently, and are apart until their pacers have heard them as members.
+**What is left.** [A shard that was down for two cold starts](shard-that-was-down-reuses-slots.md) guessed too little, until [the voters kept a mark](../decisions/slot-mark.md). Only the first 21 nodes are asked for the time. If none of them has a log yet, two shards beyond them can guess differently, and are apart until their pacers have heard them as members.
 
-**The model** of Rule 14 assumes clocks within the bound and has no steering, so it is unchanged.
+**The model** of Rule 14 assumes clocks within the bound and has no steering, so it is unchanged. The mark came with a model of the guess.
 
-**Tests.** `testing/regressions/time/cold_start_reuses_another_shards_slots.py`, and the scenarios `rule-14-first-node-has-nothing-to-guess-from` and `rule-14-two-shards-guess-at-once`.
+**Tests.** `testing/regressions/time/cold_start_reuses_another_shards_slots.py`, and the scenarios `rule-14-first-node-has-nothing-to-guess-from` and `rule-14-two-shards-guess-at-once`. Since the mark, their twins `rule-14-first-nodes-have-no-log-and-no-mark` and `rule-14-two-shards-guess-beside-nodes-without-a-mark` catch the planted bugs.

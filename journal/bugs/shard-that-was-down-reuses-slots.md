@@ -1,6 +1,6 @@
 # A shard that was down during another's cold starts can answer in slots that the other has passed
 
-Severity: wrong order. Status: open. Date: 2027-01-10.
+Severity: wrong order. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test of [the fix for cold starts](cold-start-without-a-guess.md), on real processes.
 
@@ -9,7 +9,6 @@ With one cold start the order holds. No clock was wrong, and no link was cut. No
 
 **Cause.** Each cold start takes a shard's slots about 10 s further beyond the date. A shard guesses only from its own log, which allows for one such step, and knows nothing of the others.
 
-**What might fix it.** Nothing was tried. Every cold start stores a configuration at the voters, which outlive it. If they kept how far the slots are ahead, or a shard read the others' configurations before its own cold start, the guess would have a bound that covers every shard.
-That changes Rule 14, and needs its model.
+**Fix.** [The voters keep how far the slots have come](../decisions/slot-mark.md), and a cold start goes beyond that. That entry has the options, the model and what is left.
 
-**Tests.** `time/shard_that_was_down_reuses_slots.py` is expected to fail.
+**Tests.** `time/shard_that_was_down_reuses_slots.py`, and the scenarios `rule-14-shard-misses-three-cold-starts`, `rule-14-shard-is-down-and-the-clocks-are-set-back` and `rule-14-shard-misses-finalizing-and-cold-starts`.

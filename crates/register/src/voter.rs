@@ -156,7 +156,7 @@ impl Voter {
 
     /// Any other reply may leave only once every change up to now is durable, those of earlier requests too.
     pub fn handle(&mut self, request: &Request, clock: MachineTime) -> Reply {
-        request.mark.into_iter().for_each(|mark| self.raise_mark(mark));
+        request.mark.into_iter().for_each(|mark| self.raise_mark(mark, &request.ask));
         let answer = self.answer(request);
         let is_named = self.record(request.chain).is_some_and(|it| it.names(&self.seat));
         Reply {
@@ -185,9 +185,11 @@ impl Voter {
         self.chains.get(&Chain::Cluster)?.mark
     }
 
-    /// A mark that comes with a read is durable by the next survey, as that waits for the disk.
-    fn raise_mark(&mut self, mark: SlotMark) {
-        if self.mark().is_none_or(|kept| mark.time - kept.time >= MARK_EVERY) {
+    /// A mark that comes with a read is durable by the next survey, as that waits for the disk. That of a swap may have a new lead over
+    /// the wall clocks, however near it is.
+    fn raise_mark(&mut self, mark: SlotMark, ask: &Ask) {
+        let is_due = |kept: SlotMark| matches!(ask, Ask::Accept(..)) || mark.time - kept.time >= MARK_EVERY;
+        if self.mark().is_none_or(|kept| mark > kept && is_due(kept)) {
             let state = self.chains.get(&Chain::Cluster).cloned();
             self.store(ChainState { mark: Some(mark), ..state.unwrap_or(ChainState::empty(Chain::Cluster)) });
         }

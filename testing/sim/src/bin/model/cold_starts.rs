@@ -24,6 +24,7 @@ enum Flaw {
     MarkOnlyInSwaps,
     MarkOnlyInReads,
     MarkWithoutWall,
+    NearMarkOfSwapIsDropped,
     /// A clock that has passed a mark takes it for its own, however long ago the voters last replied.
     AnyPassedMarkIsOwn,
 }
@@ -100,7 +101,7 @@ impl ColdStarts {
         // A member's mark comes just too late for this second, and that of the last is synced.
         state.kept = state.told;
         if let Some(time) = state.members_time().filter(|_| !self.lacks(Flaw::MarkOnlyInSwaps)) {
-            state.tell(time);
+            state.tell(time, MARK_EVERY);
         }
         (state.wall, state.seconds) = (state.wall + SECOND, state.seconds + 1);
         for (life, log) in state.lives.iter_mut().zip(&mut state.logs) {
@@ -123,8 +124,8 @@ impl State {
         self.lives.iter().find_map(|life| if let Life::Member(time) = *life { Some(time) } else { None })
     }
 
-    fn tell(&mut self, time: UnixTime) {
-        if self.voters_are_up && time - self.told.time >= MARK_EVERY {
+    fn tell(&mut self, time: UnixTime, least_rise: Duration) {
+        if self.voters_are_up && time - self.told.time >= least_rise {
             self.told = SlotMark { time, wall: self.wall };
         }
     }
@@ -191,7 +192,10 @@ impl Model for ColdStarts {
                 if step == Step::Swap(shard) {
                     (next.lives[shard], next.is_in_order) = (Life::Member(time), time >= state.answered);
                     if !self.lacks(Flaw::MarkOnlyInReads) {
-                        next.tell(time);
+                        next.tell(
+                            time,
+                            if self.lacks(Flaw::NearMarkOfSwapIsDropped) { MARK_EVERY } else { SECOND },
+                        );
                     }
                     next.kept = next.told;
                 }
@@ -207,7 +211,7 @@ impl Model for ColdStarts {
                 let time = state.members_time()? + SECOND * 30;
                 next.lives =
                     state.lives.map(|it| if let Life::Member(_) = it { Life::Member(time) } else { it });
-                next.tell(time);
+                next.tell(time, MARK_EVERY);
                 (next.kept, next.has_clock_fault) = (next.told, true);
             }
         }
@@ -254,9 +258,10 @@ mod tests {
             (Flaw::MarkOnlyInSwaps, true),
             (Flaw::MarkOnlyInReads, false),
             (Flaw::MarkWithoutWall, false),
+            (Flaw::NearMarkOfSwapIsDropped, false),
             (Flaw::AnyPassedMarkIsOwn, true),
         ] {
-            let model = ColdStarts { flaw: Some(flaw), ..ColdStarts::new(9, 3, has_wrong_clocks) };
+            let model = ColdStarts { flaw: Some(flaw), ..ColdStarts::SUITE[usize::from(!has_wrong_clocks)] };
             assert_eq!(search(model, 1).broken.map(|it| it.0), Some(IN_ORDER), "{flaw:?}");
         }
     }
