@@ -73,7 +73,7 @@ pub enum Step {
     Stop(usize),
     StopVoters,
     StartVoters,
-    StepWallClocks(i64),
+    SetWallClocks(i64),
     /// The members' slot clocks jump, and the voters have the mark before anything stops.
     JumpSlots,
 }
@@ -161,7 +161,7 @@ impl Model for ColdStarts {
         steps.extend((!is_up && (!runs || !self.has_wrong_clocks)).then_some(Step::StartVoters));
         steps.extend(is_up.then_some(Step::StopVoters));
         if self.has_wrong_clocks && !state.has_clock_fault {
-            steps.extend([-60, -3, 60].map(Step::StepWallClocks));
+            steps.extend([-60, -3, 60].map(Step::SetWallClocks));
             steps.extend((runs && is_up).then_some(Step::JumpSlots));
         }
         for (shard, life) in state.lives.into_iter().enumerate() {
@@ -203,7 +203,7 @@ impl Model for ColdStarts {
             Step::Stop(shard) => next.lives[shard] = Life::Down,
             Step::StopVoters => (next.voters_are_up, next.told) = (false, state.kept),
             Step::StartVoters => next.voters_are_up = true,
-            Step::StepWallClocks(seconds) => {
+            Step::SetWallClocks(seconds) => {
                 next.wall = UnixTime(state.wall.0.saturating_add_signed(seconds * 1_000_000_000));
                 next.has_clock_fault = true;
             }
