@@ -200,6 +200,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [simulator-without-luck](decisions/simulator-without-luck.md) | The simulator's tests without luck |
 | [tests-without-luck](decisions/tests-without-luck.md) | Tests on real processes without luck |
 | [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
+| [slot-mark](decisions/slot-mark.md) | How does a cold start know how far the other shards' slots have come? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
 | [reconcile](decisions/reconcile.md) | How does an auditor see that the books balance, and an operator which transfers a loss has cut in half? |
