@@ -49,6 +49,11 @@ Refusing to *serve* the others was not needed, and was not built. Each replica h
 
 With 8 or 12 MB/s the crowd cost the shard a second or less, and with 16 nothing. The simulated link is a single queue, which is harsher than TCP, and the simulated collapse also changed epochs, which the real one did not. The fix has not run on many machines.
 
+**Four standbys can still fill a link that has little room.** Of ten seeds with 6 MB/s, one broke the scenario's limit of 200 ms for an answer. Its shard changed epoch five more times, and was back to its whole load after 2 s. With only four spares, or with 8 MB/s, that seed had no trouble.
+We think that its mix of requests makes a larger log, and that the heartbeats of the resting spares take the rest of so narrow a link.
+
+The simulator's campaigns draw too few spares to need the list. With six more in every cluster, 200 fresh seeds passed.
+
 **Cost.** The row in bold. Spares that died over 500 ms earlier are known to be dead, and cost nothing. To call twice as many in each round would shorten that wait. But busy spares decline calls for good, so that would bring the crowd back.
 
 **Tests.** The scenarios `crowd-of-standbys-answers-one-call`, `crowd-of-standbys-fills-the-replicas-links`, `standby-asks-for-the-same-entries-again`, `dead-standbys-hold-up-no-call`, `standbys-that-get-nowhere-give-way` and `site-is-lost-with-a-third-of-many-spares`.

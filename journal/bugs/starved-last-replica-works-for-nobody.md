@@ -32,7 +32,8 @@ The last figure was 17,000 while the routers' own refusals counted as answers, a
 - A replica could refuse whatever comes while its ledger is behind. That is unfair among gateways, and would refuse the backlog of an ordinary pause.
 - The window could apply beside a second replica too. But a slow one would then hold back its own routers, and leave its ledger to the other's.
 
-**Tests.** The scenarios `starved-last-replica-keeps-its-queue-short` and `starved-last-replica-applies-what-was-given-up`. Each fails with its fix taken out. Neither fix has been tried on many machines.
+**Tests.** The scenarios `starved-last-replica-keeps-its-queue-short` and `starved-last-replica-applies-what-was-given-up`. With their four seeds, each fails with its fix taken out. With a sixth seed, neither needed its fix, as seeds draw different mixes of requests.
+`clients/retries_through_many_routers_never_settle.py` now had 285,027 answers in time and none unknown, in one run on real processes. Neither fix has been tried on many machines.
 
 **What is left.** Answers take about a second while this lasts, and what was admitted in the first 750 ms can still end as unknown. Like the quota, the ceiling always leaves room for 8,192 requests, so a shard that decides under about 8,000 a second can still answer too late.
 
