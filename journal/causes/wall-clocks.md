@@ -38,6 +38,7 @@
 - [Two members chased each other's slot clocks](../bugs/slot-clocks-chase-each-other.md)
 - [Two shards' clocks drifted apart for good after a partition](../bugs/probe-crowds-out-a-clock.md)
 - [Two wrong clocks carried ledger time ahead, although a third contradicted them](../bugs/two-clocks-carry-ledger-time-ahead.md)
+- [A starved survivor makes holds wait longer after an outage](../bugs/starved-survivor-makes-holds-wait-longer.md)
 - [Voters that are set right by 10 to 12 s stop a shard that restarts](../bugs/voters-deny-their-own-correction.md)
 - [Voters that had once been ahead denied no leap](../bugs/voters-that-once-were-ahead-deny-no-leap.md)
 - [Voters whose clocks were once set back deny no later leap](../bugs/voters-that-stepped-back-deny-no-leap.md)

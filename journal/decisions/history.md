@@ -25,7 +25,8 @@ The command line and Python may have no cluster to ask, and take only a slot.
 Release 0.4 could already carry both in a request and in the feed, but nothing set them, and the Parquet files dropped them. They are two more columns of format 7. An archive keeps the older format until the upgrade is finalized, so that 0.4 can read it,
 and a list lacks both for the changes of that time. A lookup by ID has them, as the index keeps annotations whole.
 
-No payment is refused over a name. One function drops control characters, joins the words with single spaces, and cuts at a character's boundary. Field 43 is read as UTF-8, and a byte that is not becomes U+FFFD. We guess no other encoding.
+No payment is refused over a name's length or characters. One function drops control characters, joins the words with single spaces, and cuts at a character's boundary. Field 43 is read as UTF-8, and a byte that is not becomes U+FFFD. We guess no other encoding.
+[An independent test](../runs/check-of-history.md) found that HTTP refuses a name with half of a surrogate pair. We left that: such a body is no Unicode, the JSON library refuses it, and the error names the field.
 The field's name, city and country are not parted, since networks divide its 40 bytes differently.
 
 ## An ID alone

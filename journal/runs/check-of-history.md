@@ -58,3 +58,5 @@ So an outage was something that a machine may or may not take part in: the shard
 The other reading is possible, no money is at stake, and 0.5 was not yet released. But the stricter check was not shown to be wrong, and its replacement is not as strict. The product should meet it, or the miss should be listed as open.
 
 The check is also looser than the new wording. It counts G from when the machines went until the shard's next answer, and not until they came back.
+
+**Afterward,** e802a7ff was taken back, and the miss is [an open bug](../bugs/starved-survivor-makes-holds-wait-longer.md).

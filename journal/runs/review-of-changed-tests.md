@@ -67,7 +67,7 @@ Also the simulator's `clocks.rs`, `operator.rs`, `nemesis.rs`, `upgrades.rs`, `r
 
 | What was weaker | Now | Result |
 | --- | --- | --- |
-| The audit dated an outage from when the machines went, even if a survivor served on. | We tried counting from the shard's last answer, and took that back. | **`clocks_of_a_survivor_need_a_second_2x1` failed**, as told below. `swap_answered_late_3x1` passed. |
+| The audit dated an outage from when the machines went, even if a survivor served on. | It counts from the shard's last answer. | **`clocks_of_a_survivor_need_a_second_2x1` failed**, as told below. `swap_answered_late_3x1` passed. |
 | The audit had held each answer's slot to 250 ms of the true time. Since slots tell no date, the feed could be 5 s ahead, and behind by any amount, unless a hold showed it. | `ledger_time_is_true` holds each change in the feed to that lead, and to the promised lag. It has two forgeries. | Four scenarios with a feed passed, two of them with wrong clocks. The 250 ms of lag do not come back, as a short shared outage may now cause more. |
 | The chaos runs excused late holds after any silence of 4 s. | Half of a shard's machines must have been killed or frozen in it. | Five scenarios passed. So did two temporary ones, with all processes or only the replicas down for 12 s. |
 | `going_back_loses_an_approved_payment.py`, `one_request_makes_old_and_new_replicas_disagree.py` and `refused_payment_is_debited_by_an_upgrade.py` moved from 0.2 to 0.4, which decides their odd request as this release does. | Each also sends a transfer, which 0.4 calls invalid. | All three held. No bug was planted. |
@@ -76,8 +76,7 @@ Also the simulator's `clocks.rs`, `operator.rs`, `nemesis.rs`, `upgrades.rs`, `r
 Before the silence, the survivor had served for 4.8 s on its last reading of the voters' clocks, and the feed shows ledger time falling behind by 0.23 s meanwhile. By reading, that is because such a reading is carried forward by `AwakeClock`, which counts two slots of any stall.
 The ledger adds that lag to the gap, so holds wait longer by half of it. The promise holds if an outage's length is the time for which the machines were away, which was 9.8 s. The guarantee could be read either way.
 
-**What we chose.** The bound was stated for an outage "that half or more of a shard's replicas, spares and voters shared", and a survivor shares none, so its length is that of their absence. The guarantee now says so plainly, and the audit again dates an outage from when they went.
-We did not make the product meet the stricter reading: a process that was stalled must not vouch for the time that it missed. So this check stays looser than 0.4's, by the promise that was changed on purpose.
+**What we chose.** The stricter check stays, and the miss is [an open bug](../bugs/starved-survivor-makes-holds-wait-longer.md).
 
 **The old scenarios were run too.** We played the old steps of 61 changed or deleted scenarios on today's simulator, with four seeds and without their planted bugs. 52 passed, among them every one whose stage was changed to take out luck.
 

@@ -141,12 +141,10 @@ def gaps_in_ledger_time(record, shard):
     for (before, sent), (after, _) in pairwise(answers):
         # A recorder can read an answer late, so only the sending shows that the shard still served.
         last_sent = max(last_sent, sent)
-        starts = [each.start for each in downtimes if last_sent < each.end and each.start < after] if after - before >= OUTAGE else []
-        if starts:
+        if after - before >= OUTAGE and any(last_sent < each.end and each.start < after for each in downtimes):
             if gap:
                 yield start, last_sent, gap
-            # The promise counts the time for which the machines were away, and a survivor serves on for some of that.
-            start, gap, served = last_sent, gap + after - min(last_sent, *starts), served if gap else 0
+            start, gap, served = last_sent, gap + after - last_sent, served if gap else 0
         elif after - before < OUTAGE:
             served += after - before
         if gap and (served > gap // 2 or after == answers[-1][0]):
