@@ -39,6 +39,7 @@ We left the order of the tests on real processes alone, as another order puts ot
 We then counted the seeds that catch each other planted bug, until five had, or fewer among the first few dozen. The rarest is `ReuseConnectionIndex`, with the seeds 149, 185, 237, 349 and 492. The next had five among its first 266.
 A script of reset connections beside a slow disk caught it in 48 seeds of 48. But in one of them a gateway noticed the wrong answer before the router panicked, so four seeds would often disagree on the transcript. We dropped that script, and let the search go on to 1,800 seeds. It still ends at the first that shows the bug.
 Each probe and fault that a campaign must reach was reached by ten of its seeds or more.
+A fifth seed of every scenario failed one of 535. `probe-crowds-out-a-clock` missed its bug in 7 seeds of 16, by their clocks' errors, and in 1 of 20 with exact clocks. With 12 s for the skew to grow too, it missed it in none of 24.
 
 ## Which shard has an account
 
