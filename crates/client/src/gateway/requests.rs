@@ -19,6 +19,9 @@ use crate::Completion;
 
 /// A request that a node could not settle rests this long before its next attempt, then twice as long.
 const FIRST_REST_MILLIS: u8 = 4;
+/// A transfer that is `in_transit` has two commits to go. To ask before the second is under way costs the ledger a command, and the
+/// transfer another rest (journal/decisions/transfer-speed.md).
+const FIRST_TRANSIT_MILLIS: u8 = 6;
 const LONGEST_REST_MILLIS: u8 = 64;
 /// Once its rests are this long, the active node and the standby get it alternately. A router that cannot settle it may
 /// have lost only its own path to that shard. The gateway's other requests stay where they are.
@@ -258,7 +261,9 @@ impl<T> Requests<T> {
         } else if !is_worth_retrying {
             self.complete(tag, answer, Some(node));
         } else if live.stage == Stage::Sent {
-            live.last_rest_millis = (live.last_rest_millis * 2).clamp(FIRST_REST_MILLIS, LONGEST_REST_MILLIS);
+            let is_in_transit = answer.outcome == Outcome::IN_TRANSIT;
+            let first = if is_in_transit { FIRST_TRANSIT_MILLIS } else { FIRST_REST_MILLIS };
+            live.last_rest_millis = (live.last_rest_millis * 2).clamp(first, LONGEST_REST_MILLIS);
             live.failed_on = (live.last_rest_millis >= REST_MILLIS_BEFORE_STANDBY).then_some(link);
             live.stage = Stage::RestingUntil(now + Duration::from_millis(live.last_rest_millis.into()));
             self.set_timer(tag);

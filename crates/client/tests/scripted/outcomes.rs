@@ -43,6 +43,19 @@ fn unavailable_and_unknown_are_retried_until_decided() {
 }
 
 #[test]
+fn a_transfer_in_transit_rests_longer_than_a_request_that_failed() {
+    let mut world = World::new(2, 1);
+    (1..=2).for_each(|id| world.submit(id, millis(1_000)));
+    world.answer(0, 1, Outcome::IN_TRANSIT);
+    world.answer(0, 2, Outcome::UNKNOWN);
+    world.run(millis(5));
+    assert_eq!(world.nodes[0].ids(), [2]);
+    world.run(millis(2));
+    world.answer(0, 1, Outcome::OK);
+    assert_eq!(world.outcomes(), [(1, Outcome::OK)]);
+}
+
+#[test]
 fn at_its_deadline_a_request_is_refused_only_if_no_attempt_can_have_landed() {
     let mut world = World::new(2, 1);
     (1..=3).for_each(|id| world.submit(id, millis(2)));
