@@ -203,6 +203,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [slot-mark](decisions/slot-mark.md) | How does a cold start know how far the other shards' slots have come? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
+| [transfer-speed](decisions/transfer-speed.md) | What limits transfers between two shards? |
 | [reconcile](decisions/reconcile.md) | How does an auditor see that the books balance, and an operator which transfers a loss has cut in half? |
 | [history](decisions/history.md) | How does a cardholder see the payment just made, and support find one by its ID? |
 | [witness-pace](decisions/witness-pace.md) | How can one spare be the witness of many shards after a site is lost? |

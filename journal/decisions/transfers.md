@@ -60,15 +60,17 @@ No transfer appears in the last two, but nothing proves that they played no part
 The simulator's checks were changed in these ways. A second reader found runs without transfers as strict as before, and had the first narrowed:
 
 - `is_miss` does not count a transfer's `in_transit`, and `demand_unhindered` allows a transfer to the troubled shard to be `overloaded`.
-- Runs with an upgrade have no transfers if they have routers without replicas.
 - The feed must have `transfer_end`, and not the debit, as the answer to a returned transfer.
-- A transfer is not sent again once answers have been given up, and the final sum is not demanded after an accepted loss.
+- A transfer is not sent again once answers have been given up.
+
+At first the simulator had no transfers in upgrades with routers, and did not check them after an accepted loss. It now does both. A loss excuses only the transfers that may have had a step in its slots, and 9 of 40 seeds fail without that excuse.
+The bounds that remain are wide, and are dropped if the loss took an account's opening. So once all transfers have ended, 300 more slots of them must keep the sum exactly. 400 fresh seeds from 710000 on passed, and 120 of the profile `accept-loss` from 700000 on.
 
 An outside check, by somebody who had not written them, ran about 40,000 transfers through kills, pauses, splits, an upgrade from 0.4 and restores with money in transit. It found no money made or lost, and `reconcile` agreed. It tried no partition and no full table of debts.
 
 ## Speed
 
-**The target of 100,000 a second at a p99 of 40 ms is missed, and 500,000 is far off.** These are release builds of eaf95700 on a virtual machine with 32 cores of an AMD EPYC, with `clockwork bench-transfers --rate RATE --seconds 8`.
+**These first runs missed the target of 100,000 a second at a p99 of 40 ms. [Later ones](transfer-speed.md) on a quiet host meet it.** These are release builds of eaf95700 on a virtual machine with 32 cores of an AMD EPYC, with `clockwork bench-transfers --rate RATE --seconds 8`.
 The host was busy: its cores kept the machine's waiting for 103, 92 and 164 s in the three rounds, against 283, 282 and 545 s of CPU. The last round also timed [`reconcile`](reconcile.md).
 
 | Offered a second | Round | `ok` a second | Refused | p50 | p99 |
@@ -103,15 +105,14 @@ With a pair for each 2 KiB of `account_memory`, a small cluster that `init` had 
 
 - We had the simulator count `invalid` as `unavailable` during an upgrade, and then wrote that into the manual, when an outside check got it from the new program. Both hid a fault. A router may hear of finalizing before the payer's shard has changed its rules, and that ledger must answer as 0.4 would.
   The router now turns its `invalid` into `unavailable`, unless the ID is too far ahead, and the checks are strict again. The audit's seed 12, which had shown the fault, passed once with that.
-- A courier can read the ledger only while that is not lent. Lending it again at once could have kept it away for a whole burst, so a ledger with debts or receipts waits for the next advance. That was found by reading, and no test shows it.
+- A courier can read the ledger only while that is not lent. Lending it again at once could have kept it away for a whole burst, so a ledger with debts or receipts waits for the next advance. That was found by reading. The scenario `rule-25-courier-of-a-busy-ledger` now shows it.
 - We took it that nothing else would read the new records. The settlement query would have counted transfers as takings, a lookup would have shown `ok` for a returned one, and the status page would have counted each `in_transit` as a failure.
 - A transfer's ID is its payer's, and the payee may use the same for a payment. The archive's lookups by ID therefore leave `transfer_in` out.
 - Two copies of the workspace that share a target folder reuse each other's crates. Our first count compared a build with itself.
 
 ## What is not done
 
-- Only the simulator's seeds 0 to 149 have run with transfers on the final code. Run some thousands of fresh ones.
-- The simulator's nonsense request has kind 99, which is now an errand's. It should have an unknown kind again, such as 125.
+- Only some hundreds of the simulator's seeds have run with transfers on the final code. Run some thousands.
 - An accepted loss can take a debit or a credit whose other side stands. [`reconcile`](reconcile.md) lists those. If it takes the debit, a retry pays the payee again.
 - If an accepted loss also sets a shard's slots back, a new transfer can end as `verdict_lost` without having been delivered. `reconcile` lists that too.
 - A full table of receipts still takes older debts, so with many payers' shards it can pass what `most_bytes` counts.
