@@ -111,7 +111,8 @@ def brief(report: Any) -> None:
         *(f"{name[0]}{cores.get(name, 0):.2f}" for name in ("router", "core", "ledger", "disk-log")),
         f"steal {usage['steal_s']:.1f} ref {step['refused']} ev {usage['evictions']} checked {report['check'].get('records')}",
         *(f"{name[:3]} {stages[name]['mean_ms']:.2f}/{stages[name]['p99_ms']:.1f}" for name in ("ledger", "sync", "agreement", "reply") if stages),
-        *([f"arch {it['cores']:.1f} behind {it['most_behind_s']:.1f}"] if (it := step.get("archiver")) else []),
+        f"late {step['late_p99_ms']:.1f}",
+        *([f"arch {it['cores']:.1f} {it['most_memory_bytes'] / 1e9:.1f}GB behind {it['most_behind_s']:.1f}"] if (it := step.get("archiver")) else []),
     )
 
 
