@@ -74,7 +74,9 @@ async fn work(
             tickets.extend(more.tickets);
             commands.extend(more.commands);
         }
-        let requests: Vec<_> = Requests::new(&commands).collect();
+        // The router names the author of an opening, which a database does not keep.
+        let requests: Vec<_> =
+            Requests::new(&commands).map(|it| it.split().map_or(it, |(plain, _)| plain)).collect();
         let decided =
             transact(&mut database, &requests).await.inspect_err(|error| eprintln!("{error:#}")).ok();
         finished.send(Finished { tickets, decided }).expect("the front never ends");

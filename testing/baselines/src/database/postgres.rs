@@ -16,22 +16,22 @@ use super::rules::{Account, Keys, RequestKey, Rows, StoredResponse, Verdict};
 pub const SCHEMA: &str = "
     CREATE TABLE accounts (id bigint PRIMARY KEY, balance bigint NOT NULL, lowest bigint NOT NULL)
         WITH (fillfactor = 70);
-    CREATE TABLE stored responses (id bytea PRIMARY KEY, amount bigint NOT NULL, balance bigint NOT NULL,
+    CREATE TABLE stored_responses (id bytea PRIMARY KEY, amount bigint NOT NULL, balance bigint NOT NULL,
         slot bigint NOT NULL, place bigint NOT NULL, outcome smallint NOT NULL);
     CREATE SEQUENCE slots;";
 
 const LOCK_ACCOUNTS: &str = "SELECT id, balance, lowest FROM accounts WHERE id = ANY($1) FOR NO KEY UPDATE";
 const READ_STORED_RESPONSES: &str =
-    "SELECT id, amount, balance, slot, place, outcome FROM stored responses WHERE id = ANY($1)";
+    "SELECT id, amount, balance, slot, place, outcome FROM stored_responses WHERE id = ANY($1)";
 const WRITE: &str = "
     WITH next AS (SELECT nextval('slots') AS slot),
     changed AS (
         INSERT INTO accounts SELECT * FROM unnest($1::bigint[], $2::bigint[], $3::bigint[])
         ON CONFLICT (id) DO UPDATE SET balance = excluded.balance),
     remembered AS (
-        INSERT INTO stored responses SELECT id, amount, balance, slot, place, outcome
+        INSERT INTO stored_responses SELECT id, amount, balance, slot, place, outcome
         FROM next, unnest($4::bytea[], $5::bigint[], $6::bigint[], $7::bigint[], $8::smallint[])
-            AS stored response (id, amount, balance, place, outcome))
+            AS stored_response (id, amount, balance, place, outcome))
     SELECT slot FROM next";
 
 pub struct Postgres {
