@@ -248,9 +248,11 @@ impl EncodedAnnotations {
         Self(bytes.into())
     }
 
-    /// Takes annotations from `reader`.
+    /// Takes from `reader` what [`as_bytes`](Self::as_bytes) gave, which must not have been empty.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        Annotations::decode(reader).map(|annotations| Self::new(&annotations))
+        let bytes = reader.rest();
+        Annotations::decode(reader)?;
+        Ok(Self(bytes[..bytes.len() - reader.rest().len()].into()))
     }
 
     /// What they say, which is nothing if they are not valid.
