@@ -1,8 +1,6 @@
 //! Sorting and encoding a run.
 
-use std::num::NonZero;
-use std::sync::{Arc, LazyLock};
-use std::thread::available_parallelism;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use client::feed::Change;
@@ -17,21 +15,16 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties, WriterPrope
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::SchemaDescriptor;
+use rayon::ThreadPoolBuilder;
 use rayon::prelude::*;
-use rayon::{ThreadPool, ThreadPoolBuilder};
 use types::cache::{Address, prefetch};
 
 use super::columns::{ACCOUNT, COLUMNS, Column, Field, PLACE, Row, SLOT, TIME, WALL};
 use super::{GROUP_ROWS, PAGE_ROWS, checksums};
 
-/// A busy feed needs about three cores. With a few more, a full file takes less time than the next needs to fill.
-const MOST_THREADS: usize = 8;
-
-static THREADS: LazyLock<ThreadPool> = LazyLock::new(|| {
-    let count = available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
-    let threads = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "encode".into());
-    threads.build().expect("a few threads can be started")
-});
+/// So many encode a file in about the time that one thread takes for its index. More would work in bursts, which delay a node on the same
+/// machine. An archiver that is behind gets more cores by writing several files at once.
+const THREADS_OF_A_FILE: usize = 2;
 
 /// One column of one row group, encoded apart from its file.
 type Chunk = (Bytes, ColumnCloseResult);
@@ -39,7 +32,9 @@ type Chunk = (Bytes, ColumnCloseResult);
 /// The file of a run. `changes` must have each account's in the order of their positions. Release 0.4 reads it unless it `has_wall`.
 pub fn encode<'a>(changes: impl IntoIterator<Item = &'a Change>, has_wall: bool) -> Bytes {
     let changes: Vec<&Change> = changes.into_iter().collect();
-    let file = THREADS.install(|| write_file(&changes, if has_wall { COLUMNS } else { &COLUMNS[..WALL] }));
+    let threads = ThreadPoolBuilder::new().num_threads(THREADS_OF_A_FILE).thread_name(|_| "encode".into());
+    let threads = threads.build().expect("a few threads can be started");
+    let file = threads.install(|| write_file(&changes, if has_wall { COLUMNS } else { &COLUMNS[..WALL] }));
     checksums::insert(file.expect("the columns fit the schema, and memory takes any write"))
 }
 
