@@ -30,6 +30,9 @@ use commands::{bench, bench_edge, bench_scale, bench_transfers, demo, fault};
 use hangup::Hangup;
 use server::admin::survey;
 
+#[global_allocator]
+static ALLOCATOR: net::host::Allocator = net::host::Allocator;
+
 /// A replicated ledger for card authorizations.
 #[derive(Debug, Parser)]
 #[command(name = "clockwork", max_term_width = 110, after_help = log::HELP)]

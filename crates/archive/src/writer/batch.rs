@@ -14,6 +14,9 @@ use crate::entry::{Entry, Role, Span};
 use crate::manifest::{Birth, List, Track};
 use crate::{ArchiveError, Result, index};
 
+/// A new part has room for as many more changes as its batch has so far, up to this.
+const MOST_SPARE_RECORDS: usize = 1 << 19;
+
 /// Whole slots of one shard's feed.
 #[derive(Default)]
 pub(super) struct Step {
@@ -32,6 +35,8 @@ pub(super) struct Step {
 pub(super) struct Batch {
     parts: Vec<Vec<Change>>,
     pub records: usize,
+    /// The latest wall time with which a step ended.
+    newest: UnixTime,
     tracks: BTreeMap<ShardId, ([Track; 2], Vec<Birth>)>,
     given_up: Vec<Span<Slot>>,
     clock_gaps: ClockGaps,
@@ -53,7 +58,20 @@ impl Batch {
         self.given_up.extend(given_up);
         self.clock_gaps.join(&clock_gaps);
         self.records += changes.len();
-        self.parts.extend(Some(changes).filter(|it| !it.is_empty()));
+        self.newest = changes.last().map_or(self.newest, |last| last.wall.max(self.newest));
+        self.gather(changes);
+    }
+
+    /// A busy feed's changes are moved into a few large parts, which can lie in huge pages. The steps' memory is then soon used again.
+    fn gather(&mut self, mut changes: Vec<Change>) {
+        match self.parts.last_mut() {
+            _ if changes.is_empty() => {}
+            Some(last) if last.capacity() - last.len() >= changes.len() => last.append(&mut changes),
+            _ => {
+                changes.reserve(self.records.min(MOST_SPARE_RECORDS));
+                self.parts.push(changes);
+            }
+        }
     }
 
     /// Whether lookups of some shard are refused until it is committed, as at the first start, or after a loss or a split.
@@ -91,7 +109,7 @@ impl Work<'_> {
         for some in parts.iter().flat_map(|part| part.chunk_by(|one, next| day_of(one) == day_of(next))) {
             days.entry(day_of(&some[0])).or_default().push(some);
         }
-        let newest = parts.iter().filter_map(|part| Some(part.last()?.wall)).max().unwrap_or_default();
+        let newest = batch.newest;
         let mut entries = Vec::new();
         thread::scope(|scope| {
             let indexing = scope.spawn(|| index::write(self, parts.iter().flatten(), newest));

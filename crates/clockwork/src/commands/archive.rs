@@ -14,7 +14,7 @@ use anyhow::{Context, anyhow};
 use archive::{Archive, Limits, Options, Place, Status, Writer};
 use client::feed::Sources;
 use config::Cluster;
-use net::host::Priority;
+use net::host::{Allocator, Priority};
 use net::http::{self, Response};
 use net::metrics::Exposition;
 use tls::Credentials;
@@ -88,6 +88,7 @@ enum Command {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     // Every thread inherits it, so a node on the same machine always runs first.
     Priority::Background.adopt();
+    Allocator::use_huge_pages_for_large_buffers();
     if let Some(Command::Expire(expire)) = &args.command {
         return expire.run(&args.cluster);
     }

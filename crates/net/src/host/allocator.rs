@@ -56,15 +56,15 @@ fn pieces_of_heap(mebibytes: usize) -> Vec<Vec<u8>> {
     const PIECE_MEBIBYTES: usize = 16;
     let piece = |first: usize| {
         let mut piece = Vec::with_capacity(PIECE_MEBIBYTES.min(mebibytes - first) << 20);
-        ask_for_huge_pages(&mut piece);
+        ask_for_huge_pages(piece.as_mut_ptr(), piece.capacity());
         piece
     };
     (0..mebibytes).step_by(PIECE_MEBIBYTES).map(piece).collect()
 }
 
-fn ask_for_huge_pages(memory: &mut Vec<u8>) {
-    let page = rustix::param::page_size();
-    let first_page = memory.as_mut_ptr().map_addr(|start| start / page * page);
-    // SAFETY: the advice changes no contents, and the pages are mapped. A kernel that refuses it is only slower.
-    unsafe { libc::madvise(first_page.cast(), memory.capacity(), libc::MADV_HUGEPAGE) };
+/// It covers whole pages, since the kernel can no longer move a mapping of which only a part has had the advice.
+pub(super) fn ask_for_huge_pages(start: *mut u8, bytes: usize) {
+    let before = start.addr() % rustix::param::page_size();
+    // SAFETY: the advice changes no contents. A kernel that refuses it is only slower.
+    unsafe { libc::madvise(start.wrapping_sub(before).cast(), before + bytes, libc::MADV_HUGEPAGE) };
 }

@@ -5,6 +5,7 @@
 mod allocator;
 mod capacity;
 mod interrupts;
+mod large_buffers;
 mod priority;
 mod scheduling;
 mod sockets;
@@ -15,6 +16,7 @@ pub use capacity::{
     free_disk, free_memory, host_memory, raise_descriptor_limit, resident_memory, usable_cores, usable_memory,
 };
 pub use interrupts::avoid_disk_interrupts;
+pub use large_buffers::Allocator;
 pub use priority::Priority;
 pub use scheduling::Scheduling;
 pub use sockets::{WANTED_BUFFER_BYTES, enlarge_buffers, has_dual_stack, header_bytes, route_mtu};
