@@ -1,7 +1,7 @@
 # Why does an archiver on the same machine delay payments?
 
 **Answer.** Mostly because it takes five cores in bursts from a machine that has few to spare, and only secondly because of the disk. It was not still archiving the accounts' openings.
-Its encoder now does less work. The lowest priority and paced writes help payments, but let the archive fall ever further behind, so neither was kept. **Date:** 2027-01-10. **Status:** the target of a p99 of 15 ms is not met.
+Its encoder now does less work, each file gets [two encoders, and its large buffers lie in huge pages](#two-encoders-for-each-file). The lowest priority and paced writes help payments, but let the archive fall ever further behind, so neither was kept. **Date:** 2027-01-10. **Status:** the target of a p99 of 15 ms is not met.
 
 ## The problem
 
@@ -61,5 +61,55 @@ These ran once each, for 10 s with the seed 11 and [trials.patch](../data/one-ma
 | Both | 6.9, 23 | 3.9 | 1.5 | 0.3 |
 | Both, and huge pages (`glibc.malloc.hugetlb=1`) | 6.6, **16.5** | 3.3 | 1.5 | 0.5 |
 
-**None of this is in the product yet.** Three encoders would slow an archiver that must catch up, so [few-encoders.patch](../data/one-machine/few-encoders.patch) uses eight for changes that are over 2 s old.
-It gave 7.9 and 40 ms with 1.9 s stolen, and refused 3.8 million requests with 56 s stolen, so its gain is not shown. Huge pages look best, and are next. Debian 12's glibc takes that setting only as a process starts.
+Three encoders would slow an archiver that must catch up, so [few-encoders.patch](../data/one-machine/few-encoders.patch) uses eight for changes that are over 2 s old.
+It gave 7.9 and 40 ms with 1.9 s stolen, and refused 3.8 million requests with 56 s stolen, so its gain is not shown. Huge pages looked best, but Debian 12's glibc takes that setting only as a process starts.
+
+## Two encoders for each file
+
+These ran for 8 s each on ffc15ef6 with [threads-and-memory.patch](../data/archiver-beside-the-peak/threads-and-memory.patch), with 20 million accounts and the archive in memory. They checked the answers of 1% of the accounts, and none was wrong.
+The table has the runs that lost under 3 s to the host. Eight more lost 25 to 104 s, among them both without an archiver, and show nothing. All variants but the first also copy annotations, as below.
+
+| Archiver | p50 and p99, ms | Sent late, p99 | Its cores | Its GB | Most behind, s | Stolen, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| As it was, with eight encoders for all files | 7.9, 43 | 12.4 | 4.3 | 2.6 | 1.6 | 0.5 |
+| Two for each file, kept memory and `glibc.malloc.hugetlb=1` | 6.7, **20.6** | 6.2 | 3.3 | 3.4 | 1.6 | 0.2 |
+| The same with one for each file | 7.5, 29 | 8.4 | 3.5 | 4.1 | 2.4 | 0.3 |
+| Two, and one heap in huge pages, while it was profiled | 10.0, 45 | 14.2 | 4.3 | 3.6 | 5.6 | 0.3 |
+| That heap, on four chosen cores | 9.5, 41 | 12.7 | 3.0 | 3.7 | 6.1 | 2.8 |
+| That heap, with `SCHED_IDLE` | 5.9, **17.0** | 5.3 | 2.8 | 3.4 | 7.1 | 0.2 |
+
+**Threads do wait for a core, against our earlier guess.** In the second row the routers' threads waited 0.92 s in each second, which is 15% of the time that they ran. Without an archiver it had been about 1%.
+The machine was not full, with 20 to 24 of 32 cores busy. We think that the kernel stops looking for an idle core when most are busy, and wakes a thread where the archiver runs. It counts a core that runs `SCHED_IDLE` as idle, which would explain the last row.
+We did not trace the scheduler. The load tool's own lateness is about 30% of p99 in every row. Its threads have the usual priority and share the machine, which real gateways do not.
+
+**Page faults are not what remains.** The second row's slow ticks had under 500 of them on average. **One heap is a loss,** as the profile shows its threads waiting for its lock.
+
+With the archive on the nodes' disk, one quiet run with that heap refused 2.9 million requests, as the syncs' p99 rose to 98 ms. So the guide's advice to use another disk stands.
+
+### What was kept
+
+- **Each file gets two encoders.** An archiver that is behind writes three files at once, so it needs no clock to know when to use more.
+- **Buffers of 4 MiB and more ask for huge pages, and are given back when freed.** The program's allocator does that only in the archiver, whose batches now gather their changes in a few such buffers.
+  The trial's way would need the program to execute itself again, and took a third more memory at the peak, and twice as much below.
+- **A reader copies a change's annotations,** where it had encoded them again. `feed --format binary` then took 0.29 to 0.30 s of user time for 2.3 million changes of mixed kinds, against 0.30 to 0.38.
+
+`SCHED_IDLE` was left out again. A thread without privileges cannot leave it, so on a full machine a half-written file would hold up the archive, and in the end the payments.
+
+To see what each costs, `archive --until-now` read 10 million changes three times in turn. That was a test build on a busy machine, so only the last three columns say much. The last row also has two more Parquet columns.
+
+| Archiver | Wall time, s | User time, s | System time, s | Page faults | GB |
+| --- | --- | --- | --- | --- | --- |
+| As it was | 15.7, 12.5, 10.4 | 13.0, 11.2, 10.5 | 4.0 to 4.1 | 1.1 to 1.2 million | 2.0 to 2.1 |
+| Two encoders | 12.4, 12.7, 13.9 | 11.2, 10.9, 10.8 | 4.2 to 4.6 | 1.2 million | 2.1 to 2.2 |
+| Two, kept memory and `hugetlb=1` | 14.0, 15.0, 14.3 | 10.9, 12.3, 10.1 | 7.5 to 10.1 | 6,000 to 8,000 | 3.7 to 4.1 |
+| **What was kept** | 13.6, 9.7, 8.0 | 11.0, 10.6, 9.9 | 2.9 to 3.4 | 0.3 million | 1.8 to 1.9 |
+
+**A short run can lose.** For 2.3 million changes of mixed kinds it took 11 to 17 s on that machine, against 5 to 8. Clearing fresh huge pages took a fifth of its time, and the profile shows that it merged two runs, which the old one did not.
+Probably its first second's batch was too small to be published as it was.
+
+**What was kept has not been timed at the peak.** The second row of the first table is the nearest, and misses the target.
+
+### What is left
+
+The profile is flat, with no function over 5%. Sorting takes about a tenth, and passes over a whole batch for its days, its extent and its slots about 6%.
+Under 500,000 changes a second, runs are read back and merged. Filling in the rows one column at a time then takes a sixth of the time, as each pass covers 23 MB.

@@ -205,3 +205,8 @@ all during Raft's first round, and for 0.6 to 2.0 s in each of the other five, w
 - 2x2 met 10 ms up to 2 million/s, narrowly there, and still missed it at 3 million, where its median rose by 1 ms.
 
 In `peers.csv` and the plot, these rows replace the earlier ones from 500,000 to 3 million/s.
+
+## Before release 0.5
+
+Neither database ran any more. A renaming had put a space into the name of a PostgreSQL table, and both refused an opening, in which the router now names its author. CI only compiles this folder, so a trial at 1,000 a second found both.
+[interfaces.py](../data/interfaces/interfaces.py) times HTTP, ISO 8583, Python, `import`, `clear`, the feed and the archive in the checkout of either release.

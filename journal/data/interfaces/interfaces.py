@@ -1,6 +1,6 @@
 """Times HTTP, ISO 8583, Python, `import`, `clear`, the feed and the archive on a small and a large input, and checks the results.
 
-    cargo build --release -p clockwork -p clockwork-python && interfaces.py [SCALE [PROGRAM [LIBRARY]]]
+    cargo build --release -p clockwork -p clockwork-python && python3 interfaces.py [SCALE [PROGRAM [LIBRARY]]]
 
 Run it in the checkout of the release to be timed. SCALE shrinks the large inputs, which are drawn afresh each time.
 """
@@ -27,7 +27,7 @@ def scaled(count: int) -> int:
 def run(*words: object, output: Path | None = None) -> tuple[float, str]:
     """How long the program took, and what it printed unless that went to `output`."""
     began = time.monotonic()
-    done = subprocess.run([PROGRAM, *map(str, words)], stdout=output.open("wb") if output else subprocess.PIPE, stderr=subprocess.PIPE)
+    done = subprocess.run([PROGRAM, *map(str, words)], stdout=output.open("wb") if output else subprocess.PIPE, stderr=subprocess.PIPE, check=False)
     assert done.returncode == 0, (words, done.stdout, done.stderr[-600:])
     return time.monotonic() - began, (done.stdout or b"").decode()
 
