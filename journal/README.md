@@ -226,6 +226,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [check-of-the-faster-path](runs/check-of-the-faster-path.md) | An independent audit of shared processes, runs and pledges under faults |
 | [check-of-cold-starts-routers-and-java](runs/check-of-cold-starts-routers-and-java.md) | An independent test of cold starts, routers, failing feeds, transfers and the Java client |
 | [check-of-history](runs/check-of-history.md) | An independent test of lists, names and searches by ID, and a second reading of cuts to the manual and of changed tests |
+| [check-of-the-mark-and-standbys](runs/check-of-the-mark-and-standbys.md) | An independent test of the voters' mark, of many spares and of a starved replica |
 
 ## Old words and paths
 
