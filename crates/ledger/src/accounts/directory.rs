@@ -6,6 +6,7 @@
 use std::hint::select_unpredictable;
 
 use types::AccountHash;
+use types::cache::Address;
 
 /// How many signposts are set up for each segment. They are set up anew when there are only half as many.
 const SIGNPOSTS_PER_SEGMENT: usize = 3;
@@ -81,6 +82,12 @@ impl Directory {
         } else {
             segment as usize
         }
+    }
+
+    /// Starts to bring the signpost of `hash` into the cache.
+    #[inline(always)]
+    pub fn prefetch(&self, AccountHash(hash): AccountHash) {
+        Address::of(&self.signposts[self.place_of(hash).0]).prefetch();
     }
 
     #[cold]

@@ -200,6 +200,7 @@ impl Table {
         are_absent: &mut [bool; BATCH],
     ) {
         let (mut homes, count) = ([0; BATCH], count.min(BATCH));
+        hashes[..count].iter().for_each(|&hash| self.directory.prefetch(hash));
         for index in 0..count {
             homes[index] = self.home_of(hashes[index]);
         }

@@ -25,7 +25,7 @@ const STEPS_PER_SLOT: u32 = 4;
 /// Opening accounts fills the log faster than those steps can empty it, and a full log refuses requests.
 const HURRIED_STEPS_PER_SLOT: u32 = 16;
 const PARTS_IN_FLIGHT: usize = 3;
-/// Payments do not notice a checkpoint at this pace. At three times as much it takes half a core and much of the disk.
+/// At three times this pace, a checkpoint takes up to half a core, and its writes delay the log's.
 const GENTLE_BYTES_PER_S: u64 = 128 << 20;
 /// A checkpoint has about one and a half bytes for each that was logged since the last. So at this many times the log's pace
 /// it ends well before the next is due (journal/decisions/checkpoint-pace.md).
