@@ -113,6 +113,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [peers](runs/peers.md) | Raft, etcd and PostgreSQL on the same job. |
 | [core-thread](decisions/core-thread.md) | What should the core thread do itself, and where does the peak's time go? |
 | [lending-again](decisions/lending-again.md) | Why does a ledger that is behind stand idle? |
+| [checkpoint-pace](decisions/checkpoint-pace.md) | What does a checkpoint do to the slowest requests, and what else saves cores? |
 | [kernel-time](decisions/kernel-time.md) | Why a gateway's message costs the kernel twice what a probe's does, and what could be saved. |
 | [quick-crew](decisions/quick-crew.md) | Should the crew of I/O threads grow slowly? |
 | [datagram-budget](decisions/datagram-budget.md) | How do routers and spares keep from drowning a small machine? |
