@@ -5,7 +5,7 @@ import subprocess
 import sys
 from collections import Counter
 
-script = subprocess.run("perf script -i /dev/shm/profile -F comm,ip,sym".split(), capture_output=True, text=True).stdout
+script = subprocess.getoutput("perf script -i /dev/shm/profile -F comm,ip,sym 2>/dev/null")
 calls: Counter[str] = Counter()
 leaves: Counter[str] = Counter()
 for sample in script.split("\n\n"):
