@@ -67,7 +67,7 @@ try:
 except clockwork.Error as error:
     failed.append(f"Python raises {type(error).__name__}")
     print(error)
-c.start("edge0")
+c.start("edge0", waits=False)
 end = time.time() + 15
 while time.time() < end:
     try:

@@ -29,7 +29,7 @@ def readiness():
 
 
 def start_edge():
-    c.start("edge0", "--metrics", "127.0.0.1:7099")
+    c.start("edge0", "--metrics", "127.0.0.1:7099", waits=False)
     until(lambda: readiness()[0] == 200, 12)
 
 
