@@ -8,6 +8,7 @@
 
 - [A bulk load had a healthy replica evicted as slow](../bugs/bulk-load-looks-slow.md)
 - [A joiner throttled its shard to nothing](../bugs/slow-copy-stops-payments.md)
+- [A recruit kept changing its source, and began its copy again each time](../bugs/copier-keeps-changing-its-source.md)
 - [A joiner whose copy outlasted its source's log copied for ever](../bugs/joiner-never-catches-up.md)
 - [A joiner whose source had no spare disk got in only when the load fell](../bugs/recruit-of-a-source-without-room.md)
 - [A joiner with slow rounds of fetching was invited again and again, and never admitted](../bugs/faltering-joiner-is-never-admitted.md)

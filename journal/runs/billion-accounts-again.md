@@ -40,7 +40,7 @@ The floor ran just afterward on eight trios. Three lost packets, which it cannot
 
 1. **[The standbys swamped their callers](../bugs/standbys-swamp-their-caller.md),** from 27 s into the split. Shard 5, whose hosts took two to three cores each, sent 220 MB/s and at times applied nothing. Shard 0 followed, with 380 MB/s, and relapsed after the splits.
    At 928 s **we restarted twelve of the new spares with the trial patch** of that bug, which did not help. From then on the run was not of one build, and that restart set their copies back.
-2. **A recruit kept changing its source.** One began its copy ten times in two minutes, going back and forth between the two replicas and their different checkpoints, and lost most of what it had each time. We saw this only beside the collapse, and did not find the cause. The same copy took 49 s on an idle cluster.
+2. **A recruit kept changing its source.** One began its copy ten times in two minutes, going back and forth between the two replicas and their different checkpoints, and lost most of what it had each time. We saw this only beside the collapse, and [found a cause later](../bugs/copier-keeps-changing-its-source.md). The same copy took 49 s on an idle cluster.
 3. **A starved replica was replaced by a spare that its shard's split needed,** as in the first run. The command stopped after 451 s, and shard 5 was never split.
 4. **`clockwork restart` stopped once,** as the other replica of a shard was evicted between its check and its drain. It said so, and we went on with the remaining names. It could wait instead. A replica took 18 to 53 s, and a router 1 s.
 5. **The witnesses' logs were too small, by our choice.** They had 1 GiB to fit the disks, where `init` asked for 4.4 and warned. Refusals began 95 s after the loss, when the replicas began to send up to eight times as much, and one log was full 20 s later. We think that a filling witness called the standbys, which is the first bug again.
