@@ -5,7 +5,18 @@ use types::planted::Bug;
 
 use super::{LocalCopy, Node, Replica, Role, ShardState};
 use crate::ordering::pending_results::ResultsOf;
+use crate::ordering::replica::Purpose;
 use crate::{Action, Applied, Now};
+
+impl Role {
+    fn purpose(&self) -> Purpose {
+        match self {
+            Self::Open(_) => Purpose::Serving,
+            Self::Sealed => Purpose::Finishing,
+            Self::Joiner(_) => Purpose::Replaying,
+        }
+    }
+}
 
 impl Node {
     /// Does one short step of applying, or else of a checkpoint. Returns whether it should advance again at once.
@@ -22,7 +33,7 @@ impl Node {
         };
         let (cx, is_open) = (&mut self.cx, matches!(role, Role::Open(_)));
         replica.settle(cx);
-        let run = replica.next_run(cx, is_open);
+        let run = replica.next_run(cx, role.purpose());
         replica.is_ledger_slow &= run.is_some() || replica.ledger.here().is_none();
         let least_loan_bytes = if replica.is_ledger_slow { 0 } else { cx.config.least_loan_bytes };
         let is_large = run.as_ref().is_some_and(|run| run.bytes() >= least_loan_bytes);
@@ -42,7 +53,7 @@ impl Node {
         }
         while may_checkpoint && replica.step_checkpoint(cx, configuration) && is_large && has_time() {}
         // A checkpoint that begins undoes what was applied speculatively.
-        let Some(run) = (if may_checkpoint { replica.next_run(cx, is_open) } else { run }) else {
+        let Some(run) = (if may_checkpoint { replica.next_run(cx, role.purpose()) } else { run }) else {
             return true;
         };
         match replica.ledger.here_mut().filter(|_| !is_large) {
@@ -75,16 +86,25 @@ impl Node {
     }
 
     /// In a burst the ledger has no time to spare, so it leaves with the next entries at once, and not at the end of the
-    /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
+    /// next advance. Only a calm epoch or a joiner that is behind may do that, as they need it for nothing but the duties of a tick.
     /// A courier reads debts and receipts only in an advance, so a ledger that has any waits for that.
     fn lend_again(&mut self) {
+        let purpose = match &self.shard_state {
+            _ if self.is_calm() => Purpose::Serving,
+            ShardState::Loaded(LocalCopy::Replica(replica), Role::Joiner(_))
+                if replica.has_backlog() && self.configuration.is_some() && !self.has_diverged =>
+            {
+                Purpose::Replaying
+            }
+            _ => return,
+        };
         let has_errands = self.ledger().is_some_and(|it| !it.transfers().is_idle());
-        if !self.is_calm() || (has_errands && !Bug::LoansStarveCourier.is_planted()) {
+        if has_errands && !Bug::LoansStarveCourier.is_planted() {
             return;
         }
         self.tend_ledger();
         if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
-            && let Some(run) = replica.next_run(&self.cx, true)
+            && let Some(run) = replica.next_run(&self.cx, purpose)
             && run.bytes() >= self.cx.config.least_loan_bytes
         {
             self.cx.lend(replica.ledger.lend(run));

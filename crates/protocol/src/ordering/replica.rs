@@ -24,6 +24,8 @@ use crate::{Action, Event, Fatal};
 
 /// Small entries are applied about this many bytes at a time, so that their results leave promptly.
 const APPLY_BYTES: usize = 96 * 1024;
+/// Nobody waits for a joiner's results. This much keeps its ledger at work while the core thread puts a fetched range into the log.
+const REPLAY_BYTES: usize = 8 * APPLY_BYTES;
 /// How far speculative execution may go, which bounds the undo records. Beyond it, entries wait for the commit.
 /// That takes a round trip more, so the bound should outlast the queue of a slow link.
 const SPECULATIVE_ENTRIES: usize = 128;
@@ -35,6 +37,17 @@ const TIDYING_STEP: Duration = Duration::from_micros(250);
 pub const THROTTLE_FROM: f64 = 0.7;
 /// The most times that a replica asks the sequencers to halve their frames.
 pub const MAX_THROTTLE: u8 = 13;
+
+/// What a replica applies entries for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Purpose {
+    /// For the answers of an open epoch, so it may speculate.
+    Serving,
+    /// For those that are left of a sealed one.
+    Finishing,
+    /// To catch up.
+    Replaying,
+}
 
 pub struct Replica {
     pub ledger: LedgerSeat,
@@ -177,7 +190,8 @@ impl Replica {
     /// The entries to apply next, once it has [settled](Self::settle) the others.
     ///
     /// It speculates only while no committed entry waits. So a replica with a backlog spends nothing on undo records.
-    pub fn next_run(&self, cx: &Context, may_speculate: bool) -> Option<Run> {
+    pub fn next_run(&self, cx: &Context, purpose: Purpose) -> Option<Run> {
+        let most_bytes = if purpose == Purpose::Replaying { REPLAY_BYTES } else { APPLY_BYTES };
         let (ledger, is_committed) = (self.ledger.here()?, self.has_more_to_apply());
         let (mut run, mut bytes) = (Run { entries: Vec::new(), is_committed, own: cx.me() }, 0);
         let mut run_bytes = 0;
@@ -186,13 +200,13 @@ impl Replica {
             let is_within_bounds = match is_committed {
                 true => entry.point.slot <= self.log.committed().slot,
                 false => {
-                    may_speculate
+                    purpose == Purpose::Serving
                         && ledger.can_speculate(entry)
                         && index < SPECULATIVE_ENTRIES
                         && bytes as u64 <= cx.config.tuning.speculation_bytes
                 }
             };
-            if !is_within_bounds || run_bytes >= APPLY_BYTES {
+            if !is_within_bounds || run_bytes >= most_bytes {
                 break;
             }
             if index >= ledger.speculative() {
