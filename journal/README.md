@@ -211,6 +211,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [load-while-copying](decisions/load-while-copying.md) | How can a blank replica come back sooner? |
 | [where-a-fault-costs-time](runs/where-a-fault-costs-time.md) | Where does the death of a replica or a router cost its time? |
 | [questions-by-datagram](decisions/questions-by-datagram.md) | How should a gateway ask a silent router whether it is alive? |
+| [joiners-ledger](decisions/joiners-ledger.md) | What limits a large rejoin, once the joiner has a disk of its own? |
 | [rejoin-and-overload-traced](runs/rejoin-and-overload-traced.md) | Why is a large rejoin slow, and what follows an overload? |
 | [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | Where does the time go at full size, on one machine? |
 | [where-the-time-goes](runs/where-the-time-goes.md) | Where does the time go at full size, on separate machines? |

@@ -1,6 +1,6 @@
 # What limits a large rejoin, once the joiner has a disk of its own?
 
-**Answer.** The copy is limited by its pace, and catching up by the joiner's ledger, which stood idle between its loans. The ledger now takes longer runs and is lent again at once, which shortened catching up by 15 to 31% at a small size.
+**Answer.** The copy is limited by its pace, and catching up by the joiner's ledger, which stood idle between its loans. The ledger now takes longer runs and is lent again at once, which shortened catching up by 15 to 31% at a small size on a busy machine.
 The pace stays as it is. **The target, 17.5 GB in 30 s under a million requests a second, is missed:** on a disturbed host it took 52 to 79 s.
 **Date:** 2027-01-10. **Status:** stands. It follows [a trace](../runs/rejoin-and-overload-traced.md) in which three changes together had reached 31.8 s on a quiet host.
 
@@ -14,7 +14,7 @@ The pace stays as it is. **The target, 17.5 GB in 30 s under a million requests 
 
 ## The full size
 
-One cluster had its second replica set wiped three times in a row, with that set's folders in memory. It was a release build with [probes and switches](../data/joiners-ledger/probes.patch), on a 32-core virtual machine that ran nothing else.
+One cluster had its second replica set wiped three times in a row, with that set's folders in memory. It was a release build of ffc15ef6 with [one fix](../bugs/copier-keeps-changing-its-source.md) and [probes and switches](../data/joiners-ledger/probes.patch), on a 32-core virtual machine that ran nothing else.
 `python3 x.py` in the patched tree repeats it. Nothing was refused, and the check was clean. [The results](../data/joiners-ledger/runs.txt) have the traces.
 
 | Variant | Copied, GB | Copying, s | Log, GB | Catching up, s | Back in, s | p99 while copying, ms | Stolen, core-seconds |
@@ -26,13 +26,13 @@ One cluster had its second replica set wiped three times in a row, with that set
 The host took very different times from the three, so they are no fair comparison. Five more variants were planned, and the time ran out. The traces still show what waited for what:
 
 - **The copy went at the rate that its sources allowed,** 250 to 620 MiB/s together, and often at their least. The loader was busy for under a third of its time. So a disk of its own does not bring 30 s while the source's commits are late, whether the copy or the host makes them so.
-- **The joiner waited for its ledger, and hardly for its source,** but for the first third of the first rejoin. Yet in that rejoin the two ledgers' threads were busy for only 0.5 to 0.8 of a core together. With the changes they took 1.0 to 1.6.
+- **The joiner waited for its ledger, and hardly for its source,** but for the first third of the first rejoin. Yet in that rejoin the two ledgers' threads were busy for only 0.5 to 0.8 of a core together. With the changes they took 1.0 to 1.6, but they also took 1.4 without them once the host was quieter.
 
 We had guessed that the log's pace held the first half of catching up back. That pace is 480 MiB/s for each shard, and no shard came near it. So more calls and a higher pace were not taken.
 
 ## The rule
 
-A joiner's core thread puts 2 MiB of fetched entries into its log at a time, and a run of 96 KiB was over long before that was done. So a joiner's runs have up to 768 KiB, as nobody waits for its results. A loan still ends after about 2 ms.
+A joiner's core thread puts 2 MiB of fetched entries into its log at a time, which by our estimate outlasts a run of 96 KiB several times. So a joiner's runs have up to 768 KiB, as nobody waits for its results. A loan still ends after about 2 ms.
 A joiner with a backlog also lends its ledger again as soon as that is back, as a calm member does.
 
 ## What each change gains
@@ -60,7 +60,7 @@ The same build traced six kills at 3 million a second. We had guessed that a new
 | As it is | 78, 61, 61 |
 | Stamped ahead | 58, 68, 50 |
 
-That is within the noise, and 14 to 17 entries waited for their commit either way, so it was not taken. In three of the four traces the spare's core thread ended no iteration for 2 to 6 ms, once or twice, just as the backlog grew.
+That is within the noise, and up to 15 or 17 entries waited for their commit either way, so it was not taken. In three of the four traces the spare's core thread ended no iteration for 2 to 6 ms, once or twice, just as the backlog grew.
 Syncs on the shared disk also rose from under 1 ms to as much as 9. We did not find out whether that thread lacked a core or touched new memory. **The target of 30 ms is still missed.**
 
 ## What is left

@@ -1,6 +1,6 @@
 # Why is a large rejoin slow, and what follows an overload?
 
-**A rejoin on one machine probably measures the one disk that all its processes share.** With its folder elsewhere, and a higher least rate, a blank replica set was back in 32 s instead of 61. **The target of 30 s is missed, and no fix has been made.**
+**A rejoin on one machine probably measures the one disk that all its processes share.** With its folder elsewhere, and a higher least rate, a blank replica set was back in 32 s instead of 61. **The target of 30 s is missed.** [A later trace](../decisions/joiners-ledger.md) found that the copy's pace limits it even without that disk.
 After an overload, the long latencies end within 1.0 s. Date: 2027-01-10.
 
 The machine, the build and [the results](../data/questions-by-datagram/runs.txt) are those of [questions-by-datagram.md](../decisions/questions-by-datagram.md). Each case ran once, and every check was clean.
