@@ -30,7 +30,9 @@ A unit test gives twelve sets of steps to the pairing, in several orders. A test
 ## Speed
 
 One run compared 10 million accounts on two shards with 14.6 million changes in 6.6 s, with 27 s of CPU, and found no difference. That was a release build of eaf95700 on 32 cores, with a backup of 661 MiB in a local folder.
-The cluster was `clockwork dev --shards 2`, after `clockwork load --accounts 10000000 --rate 500000 --seconds 10`. 80 million accounts were not tried.
+The cluster was `clockwork dev --shards 2`, after `clockwork load --accounts 10000000 --rate 500000 --seconds 10`.
+
+One run of 3774bc1d compared 80 million accounts with 82.3 million changes in 25 s, with 110 s of CPU, and found no difference. Its backup had 3.7 GiB and its archive 6.0 GiB, both just written to a local folder.
 
 ## What is not done
 

@@ -1,6 +1,6 @@
 # What limits transfers between two shards?
 
-**Answer.** The ledger's thread. On a quiet host two shards carry 100,000 transfers a second at a p99 of 15 ms, which meets the target of 40 ms. They end about 160,000 a second at most, so **the aim of 500,000 is missed**.
+**Answer.** The ledger's thread. On a quiet host two shards carry 100,000 transfers a second at a p99 of 14 ms and 150,000 at 27 ms, which meets the target of 40 ms. They end about 170,000 a second at most, so **the aim of 500,000 is missed**.
 Decided on 2027-01-10, and it stands.
 
 ## The problem, and how we knew
@@ -26,7 +26,7 @@ The shard of the funding account pays two thirds of the transfers and receives a
 ## What was tried
 
 These are release builds with [the trial's switches](../data/transfer-speed/trial.patch) on a forerunner of c1844b6e, on a virtual machine with 32 cores of an AMD EPYC and under 1 s of stolen time in each run.
-Each is `clockwork bench-transfers --rate RATE --seconds 5 --threads 8`, and kept every promise. All but the first row have skimming. All but the first two also have more frequent questions, which were then taken out again, so the last code was not run in just its form.
+Each is `clockwork bench-transfers --rate RATE --seconds 5 --threads 8`, and kept every promise. All but the first row have skimming. All but the first two also have more frequent questions, which were then taken out again.
 
 | Variant | p50 at 100,000, in ms | p99 | `in_transit` for each `ok` | `ok` a second of 250,000 | Of 500,000 |
 | --- | --- | --- | --- | --- | --- |
@@ -46,6 +46,16 @@ The two in bold were kept. Each figure of overload is one run, and like variants
 - Rests that follow the latency halve the retries in overload, but end only about a tenth more transfers, and double the p99 there. They also need the time of every attempt, a payment's too.
 - One command forgets 8,192 receipts, and a courier asks every 50 slots. So one shard can take about 164,000 a second from another for long. Asking more often lifts that limit, but the ledgers are full before it.
 
+## The result
+
+These are release builds of 3774bc1d on a quiet machine of the same kind, with `--seconds 8` and four threads. Every run kept every promise.
+
+| Offered a second | `ok` a second | p50, in ms | p99 | Longest |
+| --- | --- | --- | --- | --- |
+| 100,000 | All, in three runs | 11.2, 11.3, 11.5 | 13.7, 13.8, 14.2 | 31 |
+| 150,000 | All | 12.4 | 27.4 | 36 |
+| 200,000 | 170,000 | 205 | 522 | 599 |
+
 ## Wrong guesses
 
 We blamed the courier's window, and the duplicates of the second courier. Neither switch gained anything.
@@ -54,7 +64,7 @@ We also tried the variants on a machine with a load of 120 to 170. All ended 41,
 ## Where the bottleneck is now
 
 At 350,000 a second all four ledger threads ran for about 7 s, which is nearly the whole load. They spend about 6 µs for each `ok`, three times the floor. Searches in the trees of debts and receipts lead the profile, with over 30%.
-Those have tens of thousands of rows in overload, and no longer fit the caches. Early retries add to that. No rate between 100,000 and 250,000 was run, so the highest that is carried without a queue is unknown.
+Those have tens of thousands of rows in overload, and no longer fit the caches. Early retries add to that.
 
 To come near 500,000, keep the debts in arrays by slot, fetch their rows ahead as a batch does for accounts, give the debit and its retry a short way, and then ask more often. None of that changes a rule or a format.
 More shards share the work too, but for that of the funding account.
