@@ -98,3 +98,23 @@ One later change was read and not run: `feed-takes-only-what-is-committed` (b9ed
 
 **What was not read.** Of the 23 deleted scripts, we read only the descriptions. 22 are about clearing, and we compared them with the names of the tests in `test_versions_of_rows.py`, not with their code. The other needed nodes of 0.3.
 We did not read the new scenarios and scripts, the checks of transfers in the audit, the fixtures, the rest of the simulator's world and its script player, the models, the fuzz targets, the crates' own tests or the end-to-end tests.
+
+## From ffc15ef6 to a7da0eae
+
+2027-01-10. A reader who wrote none of it read the changes that [took luck out of the tests](../decisions/tests-without-luck.md), and the product's changes but for the cardholder's history. Nothing was built. **Two scripts had become weaker, and are strict again. The product has one small bug, in a log.**
+
+| Test | Verdict |
+| --- | --- |
+| `one_lost_host_name_keeps_every_new_client_out.py` and `edge_is_not_ready_while_one_shard_is_down.py` (run) | **Weaker** as changed. Starting an edge now waits up to 60 s, and that came before their limits of 15 s and 12 s. They start it without that wait again, and both held. |
+| The scripts with a `PatientWire` | No guarded bug showed as `unavailable` or `unknown`. Most use it only for their stage. In the four of `one_gateway_*`, in `small_burst_*` and in `expired_holds_*` it carries the verdict, whose symptom is `overloaded` or `ledger_full`. Five of those no longer fail for a passing `unavailable`, whatever caused it. |
+| `rebuild_forgets_a_cancelled_splits_number.py` (run) | As strict. In one run of each form, the logs show the killed recruit waiting until the rebuild. |
+| The three scripts with `fail_over`, those whose stage waits for a state, and the two that read `/readyz` once | As strict. The retired witness's script now tolerates evictions during its writes, which were never its subject. |
+| The lost replica in `disasters.rs` | The same demands. It no longer wipes a replica that is still a member, which other tests of that file do. |
+| The two searches for planted bugs, the archive's guide, and the calm timing for a wrong replica | The same checks. |
+| Schemathesis | The same checks, but a request may take 90 s and not 10 s. |
+| `probe-crowds-out-a-clock` | It watches for longer, and its clocks no longer drift. |
+
+**The bug.** With several shards, each voter logged "the cluster's record names the voters" five times in 10 s, and before the mark never. `Store::handle` compares each changed state with the earlier record of the request's chain, and a mark that comes with a shard's request changes the cluster's chain.
+
+**What else was read.** We found no loss, wrong answer, deadlock or panic in the voters' mark, the call list, the router's ceiling, the skimming of stored responses, the archiver's batches and allocator, the checkpoint's pace, the waking of I/O threads, or the joiner's patience and loans. No mark is sent before an upgrade is finalized.
+One limit is [in the journal](../decisions/slot-mark.md) and not in the guarantees: from 32 shards on, members tell the mark less often, so it can be over 4 s behind although the voters run.
