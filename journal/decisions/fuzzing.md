@@ -61,6 +61,16 @@ busy (load up to 240), and these runs are short.
 | `position` | What `feed --after` takes | 60 | 826,872 | 93 |
 | `readers` | Loans, reads of the feed and edited segments, into a live 2x1 with the feed on | 60, then 100 on four cores | 108,573 | 11,595 |
 
+## Before release 0.5
+
+All 25 targets ran for 120 s each on a busy machine, on 2027-01-10. The slowest tried only 2,300 inputs. Three failed.
+
+| Target | What it found | What was done |
+| --- | --- | --- |
+| `accounts` | The target counted lines by LF alone, and a file's lines may now end in CR. | The target counts by either. |
+| `payloads` | The target demanded that a router leave every valid request valid. An errand of a transfer is valid, but only nodes send one. | It now demands that no router admits an errand. |
+| `transfer` | A source that forges an entry with a sound digest and more buckets than its shard has stops the joiner, at "a shard never gains a bucket". Release 0.4 has the same assertion. | Nothing. It takes a node's key, with which anything can be forged, and the joiner stops instead of serving. [The input](../data/fuzzing/transfer-entry-with-a-wider-scope) is kept, and the target can find it again. |
+
 ## Not covered
 
 - Code that needs a socket: the door's loop, `net`'s length prefix, and the outer enums of the arbiter's, the

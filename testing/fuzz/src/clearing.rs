@@ -213,6 +213,10 @@ pub fn payloads(input: &[u8]) {
     for request in Requests::new(input).filter(|request| request.is_valid_under(RulesVersion::CURRENT)) {
         let buffer = &mut Vec::new();
         let passed_on = request.sent_by(&longest, buffer);
+        if request.kind.is_errand() {
+            assert!(!passed_on.is_admissible_under(RulesVersion::CURRENT), "only nodes send {passed_on:?}");
+            continue;
+        }
         assert!(passed_on.is_valid_under(RulesVersion::CURRENT), "{passed_on:?}");
         if passed_on.is_admissible_under(RulesVersion::CURRENT) {
             assert!(passed_on.cost() <= Request::MAX_COST, "{passed_on:?}");

@@ -10,7 +10,8 @@ use types::{AccountId, Request, RulesVersion, UnixTime};
 
 pub fn accounts(input: &[u8]) {
     let Ok(mut rows) = Rows::new(input) else { return };
-    let (mut previous, last) = (Line(1), Line(input.split(|&byte| byte == b'\n').count() as u64));
+    let lines_by = |ending: u8| input.split(|&byte| byte == ending).count() as u64;
+    let (mut previous, last) = (Line(1), Line(lines_by(b'\n').max(lines_by(b'\r'))));
     while let Ok(Some(line)) = rows.advance() {
         assert!(previous < line && line <= last, "a bookmark relies on rows having rising lines");
         previous = line;
