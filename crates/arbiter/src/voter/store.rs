@@ -131,14 +131,9 @@ impl Store {
             let mut state = self.state();
             let before = state.voter.record(request.chain).cloned();
             replies.push(state.voter.handle(request, self.clock()));
+            let later = state.voter.record(request.chain).filter(|&it| Some(it) != before.as_ref()).cloned();
+            learned.extend(later.map(|it| (before, it)));
             for change in state.voter.take_changes() {
-                learned.extend(
-                    change
-                        .record
-                        .clone()
-                        .filter(|it| Some(it) != before.as_ref())
-                        .map(|it| (before.clone(), it)),
-                );
                 state.unwritten.insert(change.chain, change);
             }
         }
@@ -276,6 +271,22 @@ mod tests {
         store.state().write_begun_at = now();
         thread::sleep(SLOW_WRITE);
         assert!(!store.is_prompt());
+    }
+
+    #[test]
+    fn a_mark_that_comes_with_a_shards_read_is_no_news_of_the_clusters_record() {
+        let (_folder, store) = &open();
+        let (tag, seat) = (Tag { asker: Incarnation(1), step: 1 }, store.state().voter.seat().clone());
+        let record = Record::first(Chain::Cluster, Default::default(), 0, vec![seat]);
+        store
+            .handle(&[Request::new(tag, Chain::Cluster, None, Some(record), Ask::Read)], |_| true, |_, _| {})
+            .unwrap();
+        assert!(store.record(Chain::Cluster).is_some());
+
+        let mark = Some(types::SlotMark { time: types::UnixTime(1), wall: types::UnixTime(1) });
+        let read = Request { mark, ..Request::new(tag, Chain::Shard(ShardId(0)), None, None, Ask::Read) };
+        let replies = store.handle(&[read], |_| true, |_, record| panic!("it tells of {record:?}"));
+        assert_eq!(replies.unwrap()[0].mark, mark);
     }
 
     #[test]
