@@ -124,7 +124,7 @@ pub fn leaps(world: &mut World) -> Step {
             }
             None => {
                 let began = world.now();
-                demand_every_shard_decides(world)?;
+                world.through_connected_gateways(demand_every_shard_decides)?;
                 let waited = world.now() - began;
                 demand!(
                     waited < world.parameters.slots(200),

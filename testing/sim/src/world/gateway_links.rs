@@ -109,6 +109,13 @@ impl World {
         Ok(())
     }
 
+    /// Whether the gateway has a connection to a running replica or router. It does not matter whether that serves.
+    pub(super) fn is_connected(&self, gateway: u32) -> bool {
+        let mut links = self.gateways.stations[gateway as usize].links.iter();
+        links
+            .any(|(it, link)| !it.node.is_spare() && link.peer.is_some() && link.peer == self.pid_of(it.node))
+    }
+
     /// Has the node's machine turn away all that gateways send, until the world is healed.
     pub fn cut_from_gateways(&mut self, node: NodeId) {
         self.hosts[node].is_cut_from_gateways = true;

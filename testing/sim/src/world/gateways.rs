@@ -55,12 +55,14 @@ pub struct GatewayHost {
 }
 
 pub struct Gateways {
-    stations: Vec<GatewayHost>,
+    pub(super) stations: Vec<GatewayHost>,
     is_sending: bool,
     /// When traffic was turned off, while it is.
     pub(super) stopped_at: Option<Duration>,
     /// The requests that are on their way, or wait to be tried again, by purpose.
     unfinished: [usize; 3],
+    /// Whether a gateway that is not connected leaves its turn to the next one that is.
+    prefers_connected: bool,
 }
 
 impl Gateways {
@@ -84,6 +86,7 @@ impl Gateways {
             is_sending: false,
             stopped_at: None,
             unfinished: [0; 3],
+            prefers_connected: false,
         }
     }
 }
@@ -263,7 +266,19 @@ impl World {
     }
 
     pub(super) fn any_gateway(&mut self) -> u32 {
-        self.streams.of(Stream::Retries).random_range(0..self.parameters.traffic.gateways)
+        let count = self.parameters.traffic.gateways;
+        let drawn = self.streams.of(Stream::Retries).random_range(0..count);
+        let is_fit = |&gateway: &u32| !self.gateways.prefers_connected || self.is_connected(gateway);
+        (drawn..count).chain(0..drawn).find(is_fit).unwrap_or(drawn)
+    }
+
+    /// Takes `step` with only the gateways that are connected, if any is. After a power cut an idle gateway may need three seconds
+    /// to give up its dead connections, which a step that times the cluster must not count.
+    pub fn through_connected_gateways(&mut self, step: impl FnOnce(&mut Self) -> Step) -> Step {
+        self.gateways.prefers_connected = true;
+        let result = step(self);
+        self.gateways.prefers_connected = false;
+        result
     }
 
     pub(super) fn gateway_host(&mut self, gateway: u32) -> &mut GatewayHost {
