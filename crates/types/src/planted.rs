@@ -445,6 +445,8 @@ pub enum Bug {
     DeadStandbyKeepsItsPlace,
     /// Nor in place of one that answers, however long the call goes on.
     UselessStandbyKeepsItsPlace,
+    /// One whose disk hangs counts as one that follows the log.
+    HungStandbyKeepsItsPlace,
     /// A standby that has given up a call asks again for entries that are committed by now.
     StandbyAsksAgain,
     /// A router admits up to its whole in-flight limit between quotas, however slowly the shard answers.

@@ -4,12 +4,14 @@
 //! links, so that each found the other late and the call never ended. So a member calls only a few, however many there are.
 //!
 //! It cannot know beforehand which will be of use. So it spreads its call over the zones, and a standby that does not answer takes no
-//! place on the list. While the call goes on, one place after another changes hands, so that every standby gets its turn.
+//! place on the list. Nor does one that its disk holds up. While the call goes on, one place after another changes hands, so that
+//! every standby gets its turn.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use types::planted::Bug;
-use types::{Moment, Place, ReplicaId, ReplicaSet};
+use types::{Moment, Place, Point, ReplicaId, ReplicaSet};
 
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
@@ -22,13 +24,60 @@ const EXTRA_PLACES: usize = 3;
 
 #[derive(Default)]
 pub struct CallList {
-    /// Since when each has been called.
-    called: BTreeMap<ReplicaId, Moment>,
+    called: BTreeMap<ReplicaId, Call>,
     /// The standbys that it hears and does not call.
     left_off: ReplicaSet,
     /// When each last gave up its place.
     gave_way_at: BTreeMap<ReplicaId, Moment>,
     trouble: Option<Trouble>,
+}
+
+/// The call to one standby.
+#[derive(Clone, Copy)]
+struct Call {
+    since: Moment,
+    /// The last entry on the standby's disk.
+    durable: Option<Point>,
+    /// When that last changed, or was all that it needed.
+    progressed_at: Moment,
+    /// Whether it has had a source.
+    has_fetched: bool,
+}
+
+impl Call {
+    fn new(now: Moment, report: &Report) -> Self {
+        Self { since: now, durable: report.standing.durable(), progressed_at: now, has_fetched: false }
+    }
+
+    /// Takes the standby's `report`, and the caller's `own`.
+    fn note(&mut self, now: Moment, report: &Report, own: &Report) {
+        let (durable, needed) = (report.standing.durable(), own.standing.durable().unwrap_or(own.committed));
+        if durable != self.durable || durable.is_some_and(|it| it.slot >= needed.slot) {
+            (self.durable, self.progressed_at) = (durable, now);
+        }
+        self.has_fetched |= report.source.is_some() && !report.is_resting;
+    }
+
+    /// Whether the standby may yet answer, or has answered and is not held up by its disk.
+    ///
+    /// One that waits for the log keeps its place, as the links may be full, and to call more would make that worse.
+    fn takes_a_place(&self, cx: &Context, report: &Report, round_trip: Duration) -> bool {
+        let time_to_answer = cx.timing.suspect + round_trip;
+        if report.is_resting {
+            return cx.since(self.since) < time_to_answer || Bug::DeadStandbyKeepsItsPlace.is_planted();
+        }
+        let time_to_write = if is_ready(report) {
+            // It has had the source's last entry within this time.
+            cx.timing.settle
+        } else if !self.has_fetched {
+            // It first writes down a skip to the last commit.
+            cx.timing.joiner
+        } else {
+            return true;
+        };
+        cx.since(self.progressed_at) < time_to_answer + time_to_write
+            || Bug::HungStandbyKeepsItsPlace.is_planted()
+    }
 }
 
 /// Calls with only short breaks between them.
@@ -69,11 +118,11 @@ impl CallList {
             };
             let Some(best) = waiting.iter().copied().min_by_key(drawbacks) else { break };
             waiting.retain(|&it| it != best);
-            let since = *called.entry(best).or_insert(*self.called.get(&best).unwrap_or(&cx.awake));
-            let round_trip = peers.round_trip(best).unwrap_or_default().0;
             let report = report_of(evidence, best);
-            let may_answer = cx.since(since) < cx.timing.suspect + round_trip;
-            if !report.is_resting || may_answer || Bug::DeadStandbyKeepsItsPlace.is_planted() {
+            let call =
+                called.entry(best).or_insert(*self.called.get(&best).unwrap_or(&Call::new(cx.awake, report)));
+            call.note(cx.awake, report, own);
+            if call.takes_a_place(cx, report, peers.round_trip(best).unwrap_or_default().0) {
                 places -= 1;
                 zones.push(report.place.zone);
             }
@@ -95,10 +144,10 @@ impl CallList {
         if cx.since(trouble.passed_on_at) < cx.timing.stall || Bug::UselessStandbyKeepsItsPlace.is_planted() {
             return;
         }
-        let is_ready = |it| matches!(report_of(evidence, it).standing, Standing::Joining { ready: true, .. });
+        let is_ready = |it| is_ready(report_of(evidence, it));
         let awake = evidence.peers.awake();
         let answered =
-            self.called.iter().map(|(&it, &since)| (it, since)).filter(|&(it, _)| awake.contains(it));
+            self.called.iter().map(|(&it, call)| (it, call.since)).filter(|&(it, _)| awake.contains(it));
         let leaver = if cx.since(trouble.passed_on_at) >= cx.timing.hung {
             answered.min_by_key(|&(it, since)| (is_ready(it), since))
         } else {
@@ -111,6 +160,10 @@ impl CallList {
             trouble.passed_on_at = now;
         }
     }
+}
+
+fn is_ready(report: &Report) -> bool {
+    matches!(report.standing, Standing::Joining { ready: true, .. })
 }
 
 fn report_of(evidence: Evidence<'_>, standby: ReplicaId) -> &Report {
