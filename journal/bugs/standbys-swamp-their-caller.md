@@ -26,7 +26,7 @@ On the same machines it opened accounts for 55 s, and no replica sent more than 
 
 - It calls three more than the shard could need, which is four with two replicas. A cluster with no more standbys than that behaves as before.
 - It spreads them over the zones, prefers those that are awake already, and takes last those that no plan would name.
-- One that has not answered within `suspect_after` and a round trip takes no place, so another is called as well.
+- One that has not answered within `suspect_after` and a round trip takes no place, so another is called as well. [A later fix](hung-standbys-keep-their-places.md) added those whose disks hang.
 - While the call lasts, one place changes hands every second. In its first second that happens every 100 ms, unless some standby is ready.
 
 And a standby that leaves its source skips to the last commit again, so that it never asks twice for what is committed.

@@ -34,7 +34,7 @@ Release 0.4 holds, and a build of 0.5 from before the mark fails too. It holds i
 | The first 16 or 20 | 0.15 to 0.37 | **5.2 to 5.8** | 0.03 to 0.57 |
 | Requests refused, of 135,000 | 0 | **47,984** | 0 |
 
-One zone is what `init` makes unless it is told more. With `crash_after` 200 and 20 or 23 hung at random it took 4.1 to 5.4 s, and up to 15 s with `hung_after` 3,000. `crowd.py PROGRAM PORT 5 45 disks first usual` repeats the table's run.
+One zone is what `init` makes unless it is told more. With `crash_after` 200 and 20 or 23 hung at random it took 4.1 to 5.4 s, and up to 15 s with `hung_after` 3,000. `crowd.py PROGRAM PORT 5 45 disks first usual` repeats the table's run. It has since been [fixed](../bugs/hung-standbys-keep-their-places.md).
 
 ## What held
 
