@@ -52,9 +52,35 @@ Two older scenarios stopped catching their planted bugs, as a first node with an
 
 We expected a further hole: a pacer that starts beside a running child does not ask it for the time, and guesses. But the child's router asks every 10 ms while a shard has no member, and is told of the new epoch at once. The scenario `rule-14-pacers-start-while-a-child-serves` holds with 40 seeds.
 
+## Pauses
+
+[An independent test](../runs/check-of-the-mark-and-standbys.md) then [paused a shard](../bugs/paused-shard-reuses-slots.md) where we had only stopped it. The model had no pauses, and the rule took a process that had once met a member to know the time for good.
+The missing rule is that **a member which has not listened knows no more than a new process** (`clock/waking.rs`):
+
+- After a pause of over 250 ms and over `crash_after`, it closes no slot until it has met a running member, or the voters have answered a call that it made after waking. That goes on within the 50 ms for which it listened anyway.
+- A mark that is no further on than its clock was before the pause shows that no cold start has happened. So a cluster that is paused as a whole wastes no slots.
+- Otherwise it guesses from the mark, tells the voters, and listens again. It tells them by a prepare, which waits for their disks unless it has their promises already.
+- A cold start listens for 300 ms after its first guess, unless it meets a member. So a shard is back from a shorter pause before that guess is used.
+
+| Option | Verdict |
+| --- | --- |
+| Let every member jump to a mark that is ahead of it | It answers too low until its next call, and the mark lags. If it guessed beyond the mark, two shards that are cut off from each other would push each other on for ever. |
+| Forget, on waking, that a member was met | Its own log would make it guess after every pause, and what had waited in its socket would count as a member. |
+| Ask the voters after every pause of 50 ms | It needs no longer cold start. But busy hosts pause so often, and a needless guess moves every shard. |
+| Wait for the voters without a limit | It is safe, but stops a shard that release 0.4 would serve. |
+| **Wait for half of `hung_after`** | With no voters and no running member, a waking costs 500 ms. [The order can then still break](../bugs/paused-shard-wakes-with-nobody-to-ask.md). |
+
+Only the last was built. A shard that is merely cut off serves on by its own clock, as before. It cannot tell a partition from an outage of the others, and the guarantee has always excepted that.
+
+The model now pauses shards too. It holds in all 46 million states of three starts and two pauses in 5 s with wrong clocks, and in all 16 million of 7 s with shards that run without the voters.
+Four more mutants break the order: a waker that ignores the mark, one that ignores a mark which its clock has passed, one that keeps its guess to itself, and one that goes on with nobody to ask. The last is what ships after 500 ms.
+
+With the longer cold start, routers give a shard up before `rule-14-shard-is-finalized-after-a-cold-start` reaches its planted bug. Its steps stand, and a twin with a longer `crash_after` catches that bug.
+
 ## The price, and what is left
 
 - Each voter of a cluster with several shards writes one small record every two seconds.
 - A cold start that its own log does not already take beyond the mark lasts up to 100 ms longer, and wastes up to 10 s of slots.
+- Any cold start of several shards that guesses lasts 250 ms longer, because of short pauses.
 - If the slots go on for seconds with no word to the voters, only the wall clocks say for how long. That happens while the voters are down, and in a cluster of over 32 shards of which few run, as each calls less often. If the wall clocks are *also* set back before a shard that was down returns alone, it can still guess too little. Nothing that runs then knows better, so only stopping shards without voters would help.
 - A rebuild after the loss of every voter loses the mark.

@@ -23,7 +23,7 @@ Each run that held also had three forgeries of its record noticed. A build from 
 **A paused shard takes no notice of the mark.** Both replicas of shard 1 are paused. Shard 0 makes a cold start, guesses 10 s on, answers, and stops again. Shard 1 wakes, and answers 9,791 slots too low.
 In a longer run it went on so for 7 s, until shard 0 was back. The voters ran throughout and had the mark, no clock was wrong, and no link was cut. So the guarantees do not excuse it.
 Release 0.4 holds, and a build of 0.5 from before the mark fails too. It holds if shard 0 still runs at the waking. By our reading, `Timekeeper::guess` ignores the mark once a node has met a member, and a member that wakes listens only for running members.
-[The script](../data/check-of-the-mark-and-standbys/paused_shard_reuses_slots.py) shows it in a few seconds.
+[The script](../../testing/regressions/time/paused_shard_reuses_slots.py) showed it in a few seconds, and it has since been [fixed](../bugs/paused-shard-reuses-slots.md).
 
 **Spares whose disks hang keep their places on the call list.** They answer the call, and never become ready. After the first second one place changes hands each second, although requests wait. These are seconds from a replica's failure to the next decision, with 24 spares and the default timing:
 

@@ -154,6 +154,8 @@ pub struct Timing {
     pub idle_arbiter_watch: Duration,
     /// Within this time every voter that is up has replied to a call, even one that the call did not wait for (500 ms).
     pub slowest_voter: Duration,
+    /// A member that wakes from a long pause and hears no other waits this long for the voters' mark (500 ms).
+    pub mark_overdue: Duration,
     /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
     /// and up to 1 s with over 32 shards). When a zone is lost, the voters' time then goes to those that propose.
     pub arbiter_poll: Duration,
@@ -282,6 +284,7 @@ impl Timing {
             arbiter_watch: millis(1_000),
             idle_arbiter_watch: millis(1_000) * settings.idle_call_spacing(),
             slowest_voter: millis(500),
+            mark_overdue: hung / 2,
             arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),
             handover: slot * 10,

@@ -86,6 +86,12 @@ pub enum Bug {
     PlaceByDatedClock,
     /// Rule 14: after a cold start a replica guesses from its own log, and not from the voters' mark.
     GuessByOwnLogAlone,
+    /// Rule 14: a member that wakes from a long pause listens for running members, and takes no notice of the mark.
+    WakerIgnoresMark,
+    /// Rule 14: it goes beyond the mark, and answers there before the voters know.
+    WakerKeepsGuessToItself,
+    /// Rule 14: a cold start uses its guess so soon that a member can miss it in a short pause.
+    GuessWithinShortPause,
     /// Rule 14: the voters hear how far the slots have come only when an epoch begins.
     MarkOnlyInSwaps,
     /// Rule 14: they hear it only from members, and so some time after a cold start has begun to answer.

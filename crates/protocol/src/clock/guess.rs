@@ -47,6 +47,17 @@ pub fn beyond(
     (short_of(used) > TOLERANCE / 2).then(|| last.map_or(used, |_| used + MOST_LAG))
 }
 
+/// The same for a replica that has woken, and whose clock showed `paused_at` before. Every cold start leaves a mark, so one that is no
+/// further on than that shows that there has been none.
+pub fn after_pause(
+    mark: SlotMark,
+    paused_at: UnixTime,
+    wall: Option<UnixTime>,
+    short_of: impl Fn(UnixTime) -> Duration,
+) -> Option<UnixTime> {
+    beyond([mark.into()].into_iter(), wall, short_of).filter(|_| mark.time - paused_at > FAR)
+}
+
 /// The mark that a node's clock must be well beyond.
 #[derive(Default)]
 pub(super) struct HeardMark {

@@ -14,6 +14,7 @@ mod peer_clock;
 mod slot_clock;
 mod timekeeper;
 mod tree;
+mod waking;
 mod wall_time;
 
 use std::time::Duration;
@@ -23,6 +24,7 @@ pub(crate) use peer_clock::{PeerClock, WINDOW};
 pub(crate) use timekeeper::Timekeeper;
 pub use tree::{pacer_shards, pacer_shards_of_router};
 use types::{Moment, NodeId, ShardId, UnixTime};
+pub(crate) use waking::Errand;
 pub use wall_time::{WallTime, Word};
 
 /// No entry's wall time is further than this ahead of what most wall clocks were heard to say.

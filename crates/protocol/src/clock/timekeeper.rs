@@ -7,6 +7,7 @@
 //!
 //! Steering goes on without a process that is paused, and a jump of its monotonic clock looks the same. So a member that wakes from
 //! a long pause listens to the others again before it closes a slot or releases an answer, and nobody follows its clock meanwhile.
+//! If it hears none, it goes by the mark ([`Waking`]).
 //!
 //! A suspended machine wakes with old readings of the other wall clocks, by which new IDs would look like the future's. So a member
 //! whose own wall clock is far ahead of those is in *doubt*, and closes no slot until a fresh reading has borne them out.
@@ -21,6 +22,7 @@ use super::dated::DatedSlots;
 use super::guess::{self, HeardMark, Trace};
 use super::hearing::{Hearing, RECENT_FOR};
 use super::slot_clock::{FAR, Pacers, SlotClock, time_to_part};
+use super::waking::{Errand, Verdict, Waking};
 use super::wall_time::WallTime;
 use super::{PACERS, Reading, Vote, difference, shifted};
 use crate::context::Context;
@@ -32,6 +34,8 @@ const MAX_LAG: Duration = Duration::from_secs(5);
 /// However wrong the clock layer makes the slot clock, the schedule stays this close to it. Steering cannot see that
 /// error, so a larger one would stop a lone survivor for good.
 const MAX_ERROR_NANOS: i64 = 1_000_000_000;
+/// A member need not listen after a pause of up to this length, since a cold start listens for longer before it uses a guess.
+const SHORT_PAUSE: Duration = Duration::from_millis(250);
 /// How often a node that needs the arbiter's clock asks, so that it has the next reading before the last runs out.
 const ASK_EVERY: Duration = Duration::from_millis(500);
 
@@ -48,6 +52,8 @@ pub struct Timekeeper {
     slot_clock: SlotClock,
     /// When two machines' wall clocks were first heard, and so the slot clock could be set, or when that last jumped to a guess.
     set_at: Option<Moment>,
+    /// When that first jumped to a guess.
+    guessed_at: Option<Moment>,
     /// Whether it has been a member or heard one. Until then the slot clock is a guess.
     has_met_member: bool,
     mark: HeardMark,
@@ -55,6 +61,8 @@ pub struct Timekeeper {
     owed: Option<UnixTime>,
     /// When it last woke from a pause in which its slot clock may have parted from the other shards'.
     woke_at: Option<Moment>,
+    /// Until it knows how far they have come since.
+    waking: Option<Waking>,
     /// When its last long pause ended, by the monotonic clock. Earlier readings would be carried across a jump.
     resumed_at: Moment,
     /// Since when the slot clock has run with no jump or pause, by the monotonic clock.
@@ -84,10 +92,12 @@ impl Timekeeper {
         Self {
             slot_clock: SlotClock::default(),
             set_at: None,
+            guessed_at: None,
             has_met_member: false,
             mark: HeardMark::default(),
             owed: None,
             woke_at: None,
+            waking: None,
             resumed_at: now.monotonic,
             unbroken_since: now.monotonic,
             other_clocks: Vec::new(),
@@ -111,16 +121,18 @@ impl Timekeeper {
     pub fn is_new_to_other_clocks(&self, hearing: Hearing<'_>) -> bool {
         let cx = hearing.cx;
         let is_listening = |at| cx.since(at) < cx.timing.settle.max(cx.timing.timing_pacers);
+        let may_hear_waker = |at| !self.has_met_member && cx.since(at) < SHORT_PAUSE + cx.timing.settle;
         cx.has_other_shards
             && !cx.is_witness()
             && !Bug::JoinBeforeClockIsSet.is_planted()
             && (self.set_at.is_none_or(is_listening)
+                || (self.guessed_at.is_some_and(may_hear_waker) && !Bug::GuessWithinShortPause.is_planted())
                 || (!self.is_dated && self.guess(hearing, self.mark.latest()).is_some()))
     }
 
     /// Whether it is a member that has just woken from a long pause.
     pub fn is_resetting(&self, Hearing { cx, is_member, .. }: Hearing<'_>) -> bool {
-        is_member && self.woke_at.is_some_and(|at| cx.since(at) < cx.timing.settle)
+        is_member && self.woke_at.is_some_and(|at| cx.since(at) < cx.timing.settle || self.waking.is_some())
     }
 
     /// Notes that the process has not run for `span`. One that is starved must still get to the end of its listening.
@@ -129,19 +141,32 @@ impl Timekeeper {
         if span > FAR && !Bug::JumpsCountAsTime.is_planted() {
             self.unbroken_since = now.monotonic;
         }
-        let may_have_parted = span > time_to_part(cx.timing.skew_bound).max(cx.timing.crash);
+        let may_have_parted = span > time_to_part(cx.timing.skew_bound).min(SHORT_PAUSE).max(cx.timing.crash);
         if may_have_parted {
             self.resumed_at = now.monotonic;
         }
         let keeps_shared_time = cx.has_other_shards && !cx.is_witness();
-        if may_have_parted && keeps_shared_time && !self.is_resetting(hearing) {
-            self.woke_at = Some(cx.awake).filter(|_| !Bug::TrustClockAfterPause.is_planted());
+        if !may_have_parted || !keeps_shared_time || Bug::TrustClockAfterPause.is_planted() {
+            return;
+        }
+        if !self.is_resetting(hearing) {
+            self.woke_at = Some(cx.awake);
+        }
+        // Dated slots leave no mark.
+        if !self.is_dated && !Bug::WakerIgnoresMark.is_planted() {
+            let paused_at = UnixTime(self.steered(now).0.saturating_sub(span.as_nanos() as u64));
+            self.waking = Some(Waking::new(hearing, paused_at, self.waking));
         }
     }
 
     /// Returns true once, when it has listened for long enough after such a pause.
     pub fn end_listening(&mut self, cx: &Context) -> bool {
-        self.woke_at.take_if(|at| cx.since(*at) >= cx.timing.settle).is_some()
+        self.woke_at.take_if(|at| cx.since(*at) >= cx.timing.settle && self.waking.is_none()).is_some()
+    }
+
+    /// What it needs of the voters until then.
+    pub fn errand(&self) -> Option<Errand> {
+        self.waking?.errand()
     }
 
     /// Nobody should steer by a clock that rests on one machine's word, or that has long gone without steering.
@@ -162,15 +187,17 @@ impl Timekeeper {
     /// What the voters should keep for a cold start of another shard.
     pub fn mark(&self, hearing: Hearing<'_>) -> Option<SlotMark> {
         let is_needed = hearing.cx.has_other_shards && !hearing.cx.is_witness() && !self.is_dated;
-        let time = self.time_for_others(hearing).filter(|_| is_needed)?;
+        let guess = (self.errand() == Some(Errand::KeepGuess)).then(|| self.steered(hearing.now));
+        let time = self.time_for_others(hearing).or(guess).filter(|_| is_needed)?;
         Some(SlotMark { time, wall: self.date(hearing.now) })
     }
 
     /// Takes the mark that a quorum of them has shown.
-    pub fn hear_mark(&mut self, Hearing { now, cx, .. }: Hearing<'_>, mark: Option<SlotMark>) {
+    pub fn hear_mark(&mut self, hearing: Hearing<'_>, mark: Option<SlotMark>) {
         if !Bug::GuessByOwnLogAlone.is_planted() {
-            self.mark.hear(cx, self.steered(now), mark);
+            self.mark.hear(hearing.cx, self.steered(hearing.now), mark);
         }
+        self.waking.iter_mut().for_each(|it| it.hear_mark(hearing, mark));
     }
 
     /// What a heartbeat tells `peer`.
@@ -377,10 +404,28 @@ impl Timekeeper {
                 && !Bug::JoinRightAfterGuess.is_planted()
             {
                 self.set_at = self.set_at.and(Some(cx.awake));
+                self.guessed_at = self.guessed_at.or(self.set_at);
             }
+            self.wake(hearing, &heard, followers_time);
         }
         if self.steered(now) - before > FAR && !Bug::JumpsCountAsTime.is_planted() {
             self.unbroken_since = now.monotonic;
+        }
+    }
+
+    /// After a long pause: looks for a member among the clocks that are `heard` or `told`, or else guesses and listens again.
+    fn wake(&mut self, hearing: Hearing<'_>, heard: &[Vote], told: UnixTime) {
+        let (now, own) = (hearing.now.monotonic, self.steered(hearing.now));
+        self.waking.take_if(|it| it.meets_member(hearing, own, heard, told));
+        let Some(waking) = &mut self.waking else { return };
+        match waking.review(hearing, self.wall.map(|it| it.time), |used| self.slot_clock.short_of(now, used))
+        {
+            Verdict::Wait => {}
+            Verdict::Jump(guess) => {
+                self.slot_clock.reach(now, guess);
+                self.woke_at = Some(hearing.cx.awake);
+            }
+            Verdict::GoOn => self.waking = None,
         }
     }
 

@@ -159,6 +159,11 @@ impl ArbiterClient {
         self.mark = mark.map(|it| (it, is_member));
     }
 
+    /// When the request in flight was made, by the monotonic clock.
+    pub fn asked_at(&self) -> Option<Moment> {
+        self.in_flight.as_ref().map(|(_, at)| at.monotonic)
+    }
+
     pub fn is_free(&self) -> bool {
         self.in_flight.is_none()
     }

@@ -7,7 +7,7 @@ use types::planted::Bug;
 use types::{Configuration, Moment, Slot, UnixTime, Version};
 
 use super::{Node, Role, ShardState};
-use crate::clock::{Hearing, Timekeeper, Vote, difference, shifted};
+use crate::clock::{Errand, Hearing, Timekeeper, Vote, difference, shifted};
 use crate::{Now, Timing};
 
 /// A macro borrows only the fields that it names, which leaves the timekeeper free to change.
@@ -169,6 +169,12 @@ impl Node {
         let before = self.schedule_time(now) + close_lead;
         self.with_timekeeper(now, Timekeeper::steer);
         self.arbiter_client.set_mark(self.timekeeper.mark(self.hearing(now)), self.is_member());
+        match self.timekeeper.errand().filter(|_| self.is_member()) {
+            Some(Errand::ReadMark) => self.arbiter_client.read(&mut self.cx, Duration::ZERO),
+            // Unlike a read, that waits for the voters' disks.
+            Some(Errand::KeepGuess) => self.arbiter_client.prepare(&mut self.cx, Duration::ZERO),
+            None => {}
+        }
         let after = self.schedule_time(now) + close_lead;
         if let Some(configuration) =
             self.configuration.as_ref().filter(|_| !Bug::WaitForTimeOfArrival.is_planted())

@@ -1,12 +1,13 @@
-//! Rule 14 across cold starts: two shards stop and start in any order, while the wall clocks step and the voters come and go.
+//! Rule 14 across cold starts: two shards stop, start and pause in any order, while the wall clocks step and the voters come and go.
 //!
 //! The guess is the shipped [`beyond`]. A step of time is a second, a shard is one process, and the voters are one disk. A shard that runs
-//! answers in every slot. Nobody hears a process that is no member, which is the worst case for the rule.
+//! answers in every slot. Nobody hears a process that is no member, which is the worst case for the rule. A shard wakes only while it
+//! can ask the voters or the other shard. Without that the promise does not hold, which one of the flaws shows.
 
 use std::fmt;
 use std::time::Duration;
 
-use protocol::clock::guess::{Trace, beyond};
+use protocol::clock::guess::{Trace, after_pause, beyond};
 use register::timing::MARK_EVERY;
 use stateright::{Model, Property};
 use types::{SlotMark, UnixTime};
@@ -27,12 +28,17 @@ enum Flaw {
     NearMarkOfSwapIsDropped,
     /// A clock that has passed a mark takes it for its own, however long ago the voters last replied.
     AnyPassedMarkIsOwn,
+    WakerIgnoresMark,
+    WakerIgnoresPassedMark,
+    WakerKeepsGuessToItself,
+    WakesWithNobodyToAsk,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub struct ColdStarts {
     seconds: u8,
     starts: u8,
+    pauses: u8,
     /// Either the wall clocks may be set back and a running shard's slots may jump, or the shards may run without the voters. With both,
     /// nothing would be left to say how far the slots have come.
     has_wrong_clocks: bool,
@@ -45,6 +51,8 @@ enum Life {
     /// With its slot clock, and whether it has read the voters in this second.
     Waiting(UnixTime, bool),
     Member(UnixTime),
+    /// With its slot clock, and what that showed when the pause began.
+    Paused(UnixTime, UnixTime),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -61,6 +69,7 @@ pub struct State {
     is_in_order: bool,
     seconds: u8,
     starts: u8,
+    pauses: u8,
     has_clock_fault: bool,
 }
 
@@ -71,6 +80,8 @@ pub enum Step {
     Read(usize),
     Swap(usize),
     Stop(usize),
+    Pause(usize),
+    Wake(usize),
     StopVoters,
     StartVoters,
     SetWallClocks(i64),
@@ -79,10 +90,19 @@ pub enum Step {
 }
 
 impl ColdStarts {
-    pub const SUITE: [Self; 2] = [Self::new(9, 3, true), Self::new(9, 4, false)];
+    pub const SUITE: [Self; 4] = [
+        Self::new(9, 3, true),
+        Self::new(9, 4, false),
+        Self::with_pauses(5, true),
+        Self::with_pauses(7, false),
+    ];
 
     const fn new(seconds: u8, starts: u8, has_wrong_clocks: bool) -> Self {
-        Self { seconds, starts, has_wrong_clocks, flaw: None }
+        Self { seconds, starts, pauses: 0, has_wrong_clocks, flaw: None }
+    }
+
+    const fn with_pauses(seconds: u8, has_wrong_clocks: bool) -> Self {
+        Self { pauses: 2, ..Self::new(seconds, 3, has_wrong_clocks) }
     }
 
     fn lacks(&self, flaw: Flaw) -> bool {
@@ -97,6 +117,23 @@ impl ColdStarts {
         beyond(traces, Some(state.wall), |used| used - own).unwrap_or(own)
     }
 
+    /// Returns the time at which a shard goes on after a pause.
+    fn wake(&self, state: &mut State, own: UnixTime, paused_at: UnixTime) -> UnixTime {
+        if let Some(time) = state.members_time() {
+            return time;
+        }
+        let is_ignored = !state.voters_are_up
+            || self.lacks(Flaw::WakerIgnoresMark)
+            || (self.lacks(Flaw::WakerIgnoresPassedMark) && state.told.time <= own);
+        let guess = after_pause(state.told, paused_at, Some(state.wall), |used| used - own);
+        let Some(guess) = guess.filter(|_| !is_ignored) else { return own };
+        if !self.lacks(Flaw::WakerKeepsGuessToItself) {
+            state.tell(guess, MARK_EVERY);
+            state.kept = state.told;
+        }
+        guess
+    }
+
     fn pass_second(&self, state: &mut State) {
         // A member's mark comes just too late for this second, and that of the last is synced.
         state.kept = state.told;
@@ -108,6 +145,7 @@ impl ColdStarts {
             match *life {
                 Life::Down => {}
                 Life::Waiting(time, _) => *life = Life::Waiting(time + SECOND, false),
+                Life::Paused(time, since) => *life = Life::Paused(time + SECOND, since),
                 Life::Member(time) => {
                     if time - log.time >= IDLE_ENTRY {
                         *log = SlotMark { time, wall: UnixTime(state.wall.0 - SECOND.as_nanos() as u64) };
@@ -148,6 +186,7 @@ impl Model for ColdStarts {
             is_in_order: true,
             seconds: 0,
             starts: 0,
+            pauses: 0,
             has_clock_fault: false,
         }]
     }
@@ -169,7 +208,14 @@ impl Model for ColdStarts {
                 Life::Down => steps.extend((state.starts < self.starts).then_some(Step::Start(shard))),
                 Life::Waiting(..) if is_up => steps.extend([Step::Read(shard), Step::Swap(shard)]),
                 Life::Waiting(..) => {}
-                Life::Member(_) => steps.push(Step::Stop(shard)),
+                Life::Member(_) => {
+                    steps.push(Step::Stop(shard));
+                    steps.extend((state.pauses < self.pauses).then_some(Step::Pause(shard)));
+                }
+                Life::Paused(..) => {
+                    let may_wake = is_up || runs || self.lacks(Flaw::WakesWithNobodyToAsk);
+                    steps.extend(may_wake.then_some(Step::Wake(shard)));
+                }
             }
         }
     }
@@ -201,6 +247,15 @@ impl Model for ColdStarts {
                 }
             }
             Step::Stop(shard) => next.lives[shard] = Life::Down,
+            Step::Pause(shard) => {
+                let Life::Member(time) = state.lives[shard] else { return None };
+                (next.lives[shard], next.pauses) = (Life::Paused(time, time), state.pauses + 1);
+            }
+            Step::Wake(shard) => {
+                let Life::Paused(own, paused_at) = state.lives[shard] else { return None };
+                let time = self.wake(&mut next, own, paused_at);
+                (next.lives[shard], next.is_in_order) = (Life::Member(time), time >= state.answered);
+            }
             Step::StopVoters => (next.voters_are_up, next.told) = (false, state.kept),
             Step::StartVoters => next.voters_are_up = true,
             Step::SetWallClocks(seconds) => {
@@ -234,7 +289,11 @@ impl Model for ColdStarts {
 impl fmt::Display for ColdStarts {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let fault = if self.has_wrong_clocks { "wrong clocks" } else { "shards that run without the voters" };
-        write!(f, "Rule 14, {} starts in {} s, with {fault}", self.starts, self.seconds)
+        write!(
+            f,
+            "Rule 14, {} starts and {} pauses in {} s, with {fault}",
+            self.starts, self.pauses, self.seconds
+        )
     }
 }
 
@@ -248,6 +307,28 @@ mod tests {
         for has_wrong_clocks in [true, false] {
             let found = search(ColdStarts::new(3, 3, has_wrong_clocks), 1);
             assert_eq!((found.broken, found.witnessed.len()), (None, 1));
+        }
+    }
+
+    #[test]
+    fn no_shard_that_wakes_reuses_them() {
+        for has_wrong_clocks in [true, false] {
+            assert_eq!(search(ColdStarts::with_pauses(2, has_wrong_clocks), 1).broken, None);
+        }
+    }
+
+    #[test]
+    fn each_part_of_the_waking_is_needed() {
+        for (flaw, seconds, starts, pauses) in [
+            (Flaw::WakerIgnoresMark, 1, 1, 1),
+            (Flaw::WakerIgnoresPassedMark, 12, 1, 1),
+            (Flaw::WakerKeepsGuessToItself, 2, 2, 1),
+            (Flaw::WakesWithNobodyToAsk, 1, 1, 1),
+        ] {
+            let sound = ColdStarts { pauses, ..ColdStarts::new(seconds, starts, false) };
+            let broken =
+                [None, Some(flaw)].map(|flaw| search(ColdStarts { flaw, ..sound }, 1).broken.map(|it| it.0));
+            assert_eq!(broken, [None, Some(IN_ORDER)], "{flaw:?}");
         }
     }
 
