@@ -107,7 +107,7 @@ To see what each costs, `archive --until-now` read 10 million changes three time
 **A short run can lose.** For 2.3 million changes of mixed kinds it took 11 to 17 s on that machine, against 5 to 8. Clearing fresh huge pages took a fifth of its time, and the profile shows that it merged two runs, which the old one did not.
 Probably its first second's batch was too small to be published as it was.
 
-**What was kept has not been timed at the peak.** The second row of the first table is the nearest, and misses the target.
+**What was kept misses the target.** [At the peak on a busy host](../runs/peak-of-release-0-5.md#in-turn-with-release-04), p99 was 24 to 30 ms with it, and 11.5 to 18 without. The old archiver did not run in turn.
 
 ### What is left
 

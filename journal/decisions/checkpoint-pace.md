@@ -2,7 +2,7 @@
 
 **Answer.** Its accounts do little harm. Its pages of IDs took up to two cores and 700 MB/s of the disk, so a checkpoint now goes only as fast as the log needs.
 **That does not remove the slow spell after the first checkpoint,** which seems to follow the bytes and not their pace. Two small changes save about 0.2 cores. One shard comes nearer to the target for cores, but misses the p99.
-**Date:** 2027-01-10. **Status:** stands. [The final runs](../runs/peak-of-release-0-5.md) have the result over ten minutes.
+**Date:** 2027-01-10. **Status:** stands. [The final runs](../runs/peak-of-release-0-5.md) had a busy host, so the pace is not shown to gain a span.
 
 ## The problem
 
@@ -15,7 +15,7 @@ It sorts the spells by variant and by what the checkpoint was doing. It suits co
 
 There were two series, each on a virtual AMD EPYC with 32 cores. [first.sh](../data/checkpoint-pace/first.sh) ran with [first.patch](../data/checkpoint-pace/first.patch) on ffc15ef6, and [second.sh](../data/checkpoint-pace/second.sh) with
 [second.patch](../data/checkpoint-pace/second.patch) on the first two changes below. **Each run was made once, and a variant had three to eight spells in it.** No check found a wrong answer.
-The first run of all lost 162 s to its host and refused 6 million requests, so it is left out. A *tick* is 100 ms.
+The first run of all lost 162 s to its host and refused 6 million requests, so it is left out. The second had one eviction. A *tick* is 100 ms.
 
 ## What a checkpoint does
 
@@ -32,7 +32,7 @@ These have 80 million accounts and two shards. Each figure is a range over spell
 
 The noisy run was already slower before its pages, so only its cores and bytes can be compared. In the first series the bulk threads reached 2.5 cores. That explains most of the four extra cores that were seen at the end of the first checkpoint.
 
-**The spell began at 50 to 53 s with either pace,** and in the gentle run it lasted for 15 s. By then the checkpoint had written 5 to 7 GB. The logs' threads did half as many syncs during it, and no core was short.
+**The spell began at 50 to 53 s with either pace,** and in the gentle run it lasted for 15 s. By then the checkpoint had written 6 to 7 GB. The logs' threads did half as many syncs during it, and no core was short.
 That fits [the host's writeback](disk-tails.md#the-tail-needs-half-a-minute-to-show), which we cannot see. One shard had a milder spell from 14 to 26 s, with no checkpoint at all.
 
 **The first checkpoint writes its pages whole,** or it could not add 490 MB/s at that pace. It has the openings' IDs, and an opening is logged in more bytes than its page has for it. By our arithmetic the log would then come round before such a page is forgotten, so it may not rest there.
@@ -65,12 +65,13 @@ The load tool's cores show how slow the host was, so each gain is taken relative
 | Send windows of 5 ms | −0.8 cores, and 0.4 ms more at p50 | | No |
 
 A message has about six requests, so nearly every one needs both shards, and the first wake-up sent next to nothing. If a read falls between the two verdicts, the second waits for up to a slot.
+The `reply` stage is timed from the oldest verdict, so it now includes the wait for the slower shard.
 
 **The send window stays at 4 ms.** With one shard, 4, 4.5 and 5 ms took 7.7, 7.4 and 7.1 cores, at a p50 of 5.3, 5.5 and 5.9 ms. So each half millisecond saves 0.3 cores, and no length meets all three targets.
 
 ## One shard
 
-With 80 million accounts, one shard took 7.6 to 8.0 cores in three runs. Its median tick was as good as that of two shards, but the bursts were not: only 2 of 13 spans kept p99 under 10 ms, and eight more lay between 10.2 and 12.2.
+With 80 million accounts, one shard took 7.6 to 8.0 cores in three runs. Its median tick was as good as that of two shards, but the bursts were not: only 2 of 13 spans kept p99 under 10 ms, and nine more lay between 10.2 and 12.2.
 Those runs include the slower variants. Finding rows took 37% of the ledger's thread, so we tried other ways to fetch them.
 
 | How a batch's rows are fetched | Both ledgers' cores on the EPYC | ns in `ledger_speed` on a busy Xeon |
