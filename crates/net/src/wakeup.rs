@@ -5,20 +5,20 @@
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicU8, Ordering};
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use rustix::event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll};
 use rustix::io::Errno;
 
-const AWAKE: u8 = 0;
-const ASLEEP: u8 = 1;
-const RUNG: u8 = 2;
+const AWAKE: u32 = 0;
+const ASLEEP: u32 = 1;
+const RUNG: u32 = 2;
 
 /// Many threads ring, and one waits. Whatever a thread did before it rang is seen after the wait that ends.
 #[derive(Debug)]
 pub struct Wakeup {
-    state: AtomicU8,
+    state: AtomicU32,
     event: OwnedFd,
 }
 
@@ -26,12 +26,15 @@ impl Wakeup {
     /// It takes one descriptor.
     pub fn new() -> io::Result<Self> {
         let event = eventfd(0, EventfdFlags::CLOEXEC | EventfdFlags::NONBLOCK)?;
-        Ok(Self { state: AtomicU8::new(AWAKE), event })
+        Ok(Self { state: AtomicU32::new(AWAKE), event })
     }
 
     /// Ends the current wait, or else the next.
     pub fn ring(&self) {
-        if self.state.swap(RUNG, Ordering::AcqRel) == ASLEEP {
+        let before = self.state.swap(RUNG, Ordering::AcqRel);
+        if before == 3 {
+            _ = rustix::thread::futex::wake(&self.state, rustix::thread::futex::Flags::PRIVATE, 1);
+        } else if before == ASLEEP {
             rustix::io::write(&self.event, &1u64.to_ne_bytes()).expect("an eventfd takes a write");
         }
     }
@@ -43,6 +46,12 @@ impl Wakeup {
 
     /// Returns when another thread rings, `socket` is readable or `timeout` has passed, and now and then sooner.
     pub fn wait(&self, socket: Option<BorrowedFd<'_>>, timeout: Duration) {
+        if socket.is_none() && types::trial::get(3, 0) > 0 {
+            if self.state.swap(3, Ordering::AcqRel) != RUNG {
+                _ = rustix::thread::futex::wait(&self.state, rustix::thread::futex::Flags::PRIVATE, 3, Timespec::try_from(timeout).ok().as_ref());
+            }
+            return self.forget_rings();
+        }
         self.wait_for_any(socket, timeout);
     }
 
@@ -74,7 +83,6 @@ impl Wakeup {
 #[cfg(test)]
 mod tests {
     use std::net::UdpSocket;
-    use std::sync::atomic::AtomicU32;
     use std::thread;
 
     use super::*;

@@ -86,6 +86,9 @@ pub struct Checkpoints {
     /// Whether the log is so full that the checkpoint must go on even while entries wait.
     is_hurried: bool,
     steps_left: u32,
+    last_total: u64,
+    recent: f64,
+    mean: f64,
     pace: Pace,
     scrub: Scrub,
 }
@@ -125,6 +128,9 @@ impl Checkpoints {
             resting: RestingParts::new(resting),
             is_hurried: false,
             steps_left: 0,
+            last_total: 0,
+            recent: 0.0,
+            mean: 0.0,
             pace: Pace::default(),
             scrub: Scrub::default(),
         }
@@ -227,7 +233,14 @@ impl Checkpoints {
     ) {
         let fullness = log.share_after(self.replay_from);
         self.is_hurried = fullness > CHECKPOINT_FROM;
-        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
+        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { types::trial::get(0, STEPS_PER_SLOT.into()) as u32 };
+        let total = ledger.bytes_since_checkpoint();
+        let bytes = total.saturating_sub(std::mem::replace(&mut self.last_total, total)) as f64;
+        self.recent += (bytes - self.recent) / 2.0;
+        self.mean += (bytes - self.mean) / 256.0;
+        if !self.is_hurried && types::trial::get(1, 0) > 0 && self.mean > 16e3 && self.recent > 1.2 * self.mean {
+            self.steps_left = 0;
+        }
         self.scrub(cx, log);
         self.resting.make_way(cx, log);
         match &self.stage {
@@ -256,6 +269,7 @@ impl Checkpoints {
         let is_needed = self.published.parts.iter().any(|id| self.garbage.contains(id));
         assert!(!is_needed, "no part of the published checkpoint is ever removed");
         self.is_removing = true;
+        types::trial::phase(4);
         let busy = self.resting.being_made_whole().filter(|id| self.garbage.remove(id)).collect();
         self.resting.forget(&self.garbage);
         cx.run(Job::Remove(std::mem::replace(&mut self.garbage, busy).into_iter().collect()));

@@ -29,6 +29,7 @@ const OVERHEAD_PERCENT: usize = 10;
 pub struct Crew {
     /// By thread.
     wakeups: Vec<Wakeup>,
+    pub heard: Vec<AtomicUsize>,
     /// Group `g` is served by thread `g % size`.
     size: AtomicUsize,
     /// When a thread last found that fewer would not do.
@@ -61,7 +62,7 @@ impl Crew {
     /// It starts with one of the `threads` at work.
     pub fn new(threads: usize) -> io::Result<Self> {
         let wakeups = (0..threads).map(|_| Wakeup::new()).collect::<Result<_, _>>()?;
-        Ok(Self { wakeups, size: 1.into(), needed_at: 0.into() })
+        Ok(Self { heard: (0..threads).map(|_| AtomicUsize::new(9)).collect(), wakeups, size: 1.into(), needed_at: 0.into() })
     }
 
     pub fn size(&self) -> usize {
@@ -75,6 +76,14 @@ impl Crew {
     /// Wakes the thread that serves `group`. If that is just changing, the next looks at the group anyway.
     pub fn ring(&self, group: usize) {
         self.wakeups[group % self.size()].ring();
+    }
+
+    pub fn ring_lazily(&self, threads: u64) {
+        for thread in (0..self.wakeups.len()).filter(|it| threads >> it & 1 == 1) {
+            if self.heard[thread].fetch_add(1, SeqCst) >= 1 {
+                self.wakeups[thread].ring();
+            }
+        }
     }
 
     pub fn ring_all(&self) {

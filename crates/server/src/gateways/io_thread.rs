@@ -60,6 +60,7 @@ impl IoThread {
                 last_read = start;
                 timer.note_read(start..self.common.now(), had_input, self.common.intake());
             }
+            self.crew().heard[self.number].store(if timer.due().is_some() { 0 } else { 9 }, std::sync::atomic::Ordering::SeqCst);
             let timeout = self.answer(groups, timer);
             self.crew().note_work(&mut timesheet, start..self.common.now());
             must_read = timeout.is_zero() || self.wait(groups, timeout, timer.due());

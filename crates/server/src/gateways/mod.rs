@@ -314,12 +314,17 @@ impl RouterHandle {
             self.common.crew.muster(now);
         }
         for WayBack { common, groups } in &mut self.routers {
+            let mut threads = 0u64;
             let has_news = has_changed && Arc::ptr_eq(common, &self.common);
             for (number, answers) in groups.iter_mut().enumerate() {
-                if answers.flush() || has_news {
+                let has = answers.flush();
+                if has && !has_news && types::trial::get(2, 0) > 0 {
+                    threads |= 1 << (number % common.crew.size());
+                } else if has || has_news {
                     common.crew.ring(number);
                 }
             }
+            common.crew.ring_lazily(threads);
         }
     }
 
