@@ -20,6 +20,8 @@ from statistics import fmean, quantiles
 
 FOLDER = Path("/dev/shm/trial")
 KINDS = ["router", "core", "ledger", "disk-log", "disk", "other", "load"]
+# Threads that have ended keep their time.
+SEEN: dict[str, tuple[str, float]] = {}
 
 
 def counters() -> Counter[str]:
@@ -32,9 +34,12 @@ def counters() -> Counter[str]:
             if name.startswith(("trial", "python")):
                 continue
             kind = next((it for it in KINDS if name.startswith(it)), "core" if name.startswith("clockwork") else "other")
-            found[kind if task.split("/")[2] in servers else "load"] += int(Path(task, "schedstat").read_text().split()[0]) / 1e9
+            ran = int(Path(task, "schedstat").read_text().split()[0]) / 1e9
+            SEEN[task] = (kind if task.split("/")[2] in servers else "load", ran)
         except OSError:
             pass
+    for kind, ran in SEEN.values():
+        found[kind] += ran
     found["steal"] = int(Path("/proc/stat").read_text().split()[8]) / 100
     vmstat = dict(map(str.split, Path("/proc/vmstat").read_text().splitlines()))
     found["MB"], found["kflt"] = int(vmstat["pgpgout"]) / 1e3, int(vmstat["pgfault"]) / 1e3
