@@ -2,8 +2,8 @@
 #![allow(missing_docs, clippy::all, clippy::disallowed_methods)]
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-pub const NAMES: [&str; 9] = ["steps", "burst", "lazy", "futex", "window", "loan", "full", "stretch", "x"];
-static KNOBS: [AtomicU64; 9] = [const { AtomicU64::new(0) }; 9];
+pub const NAMES: [&str; 14] = ["steps", "burst", "lazy", "futex", "window", "loan", "full", "stretch", "x", "fetch", "batch", "apply", "gentle", "spin"];
+static KNOBS: [AtomicU64; 14] = [const { AtomicU64::new(0) }; 14];
 pub static PHASE: AtomicU64 = AtomicU64::new(0);
 
 #[inline]
@@ -12,6 +12,10 @@ pub fn get(knob: usize, default: u64) -> u64 {
         0 => default,
         it => it,
     }
+}
+
+pub fn set(knob: usize, value: u64) {
+    KNOBS[knob].store(value, Relaxed);
 }
 
 pub fn phase(bit: u64) {
