@@ -133,7 +133,7 @@ keys! {
         stops_with_site: bool = false,
         /// How far two slot clocks may differ.
         skew_bound_micros: u32 = Tuning::default().skew_bound_micros,
-        /// How fast a checkpoint is written.
+        /// How fast a checkpoint is written at most.
         checkpoint_bytes_per_s: Size = Size(Tuning::default().checkpoint_bytes_per_s),
         /// A fixed rate at which a joiner copies a checkpoint. Without one it goes as fast as payments allow.
         copy_bytes_per_s: Option<Size> = None,

@@ -131,7 +131,7 @@ pub struct Tuning {
     pub min_sites: Option<u8>,
     /// The size of one file of a checkpoint, and of one message of a copy.
     pub part_bytes: u32,
-    /// How fast a checkpoint is written.
+    /// How fast a checkpoint is written at most.
     pub checkpoint_bytes_per_s: u64,
     /// How fast a joiner copies a checkpoint.
     pub copy_bytes_per_s: u64,

@@ -9,11 +9,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use ledger::{Image, Ledger, Part, PartKey, SnapshotStep};
 use storage::{Checkpoint, Done, Job, Log, LogPosition, LogScrub, PartId};
 use types::planted::Bug;
-use types::{Configuration, Epoch, Point, Slot};
+use types::{Configuration, Epoch, Moment, Point, Slot};
 
 use super::resting::RestingParts;
 use crate::context::{Context, Pace};
@@ -24,6 +25,11 @@ const STEPS_PER_SLOT: u32 = 4;
 /// Opening accounts fills the log faster than those steps can empty it, and a full log refuses requests.
 const HURRIED_STEPS_PER_SLOT: u32 = 16;
 const PARTS_IN_FLIGHT: usize = 3;
+/// Payments do not notice a checkpoint at this pace. At three times as much it takes half a core and much of the disk.
+const GENTLE_BYTES_PER_S: u64 = 128 << 20;
+/// A checkpoint has about one and a half bytes for each that was logged since the last. So at this many times the log's pace
+/// it ends well before the next is due (journal/decisions/checkpoint-pace.md).
+const TIMES_THE_LOG: u64 = 4;
 /// A log this full gets a checkpoint even if none is due, as when many small batches each took a whole block.
 const CHECKPOINT_FROM: f64 = 0.5;
 /// Tells the scrub's reads from those that are made for joiners.
@@ -32,6 +38,7 @@ pub const SCRUB_READER: u64 = u64::MAX;
 /// A checkpoint whose parts are being written.
 struct Draft {
     slot: Slot,
+    began: Moment,
     replay_from: LogPosition,
     written: BTreeMap<PartKey, PartId>,
     in_flight: usize,
@@ -44,6 +51,12 @@ impl Draft {
     fn is_blank(&self) -> bool {
         self.written.is_empty() && self.in_flight == 0
     }
+}
+
+/// The pace of a checkpoint that nothing waits for, if the log has grown by `logged_bytes` in its time so far.
+fn unhurried_bytes_per_s(logged_bytes: u64, so_far: Duration) -> u64 {
+    let logged_per_s = logged_bytes as f64 / so_far.as_secs_f64();
+    (logged_per_s as u64).saturating_mul(TIMES_THE_LOG).max(GENTLE_BYTES_PER_S)
 }
 
 enum Stage {
@@ -203,6 +216,7 @@ impl Checkpoints {
             let replay_from = self.next_replay_from(ledger, log);
             self.stage = Stage::Writing(Draft {
                 slot: ledger.applied().slot,
+                began: cx.awake,
                 replay_from,
                 written: BTreeMap::new(),
                 in_flight: 0,
@@ -302,7 +316,13 @@ impl Checkpoints {
                 cx.stop(Fatal::FaultyMemory(damage));
             }
             SnapshotStep::Part(part) => {
-                self.pace.spend(cx.awake, part.bytes.len() as u64, cx.config.tuning.checkpoint_bytes_per_s);
+                let mut bytes_per_s = cx.config.tuning.checkpoint_bytes_per_s;
+                if !(self.is_hurried || self.is_wanted || self.is_repairing) {
+                    let logged_bytes = log.bytes_after(draft.replay_from);
+                    bytes_per_s =
+                        bytes_per_s.min(unhurried_bytes_per_s(logged_bytes, cx.awake - draft.began));
+                }
+                self.pace.spend(cx.awake, part.bytes.len() as u64, bytes_per_s);
                 draft.in_flight += 1;
                 let slot = draft.slot;
                 cx.run(self.job_to_write(cx, (ledger, log), slot, part));
@@ -458,5 +478,20 @@ impl Checkpoints {
         if !std::mem::replace(&mut self.is_wanted, true) {
             cx.tell(Event::Corruption { what });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_unhurried_checkpoint_is_gentle_but_outruns_the_log() {
+        let after = |mebibytes: u64, seconds| {
+            unhurried_bytes_per_s(mebibytes << 20, Duration::from_secs(seconds)) >> 20
+        };
+        assert_eq!([after(0, 0), after(0, 10), after(300, 10)], [128; 3]);
+        assert_eq!(after(600, 10), 240);
+        assert!(after(1, 0) > 1 << 20, "a log that has grown in no time leaves only the configured limit");
     }
 }
