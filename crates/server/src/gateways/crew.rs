@@ -10,7 +10,7 @@
 use std::io;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Relaxed, SeqCst};
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicIsize, AtomicU64, AtomicUsize};
 use std::time::Duration;
 
 use net::Wakeup;
@@ -29,6 +29,8 @@ const OVERHEAD_PERCENT: usize = 10;
 pub struct Crew {
     /// By thread.
     wakeups: Vec<Wakeup>,
+    /// By thread: how many more cores are to bring it verdicts before it is woken.
+    awaited: Vec<AtomicIsize>,
     /// Group `g` is served by thread `g % size`.
     size: AtomicUsize,
     /// When a thread last found that fewer would not do.
@@ -61,7 +63,8 @@ impl Crew {
     /// It starts with one of the `threads` at work.
     pub fn new(threads: usize) -> io::Result<Self> {
         let wakeups = (0..threads).map(|_| Wakeup::new()).collect::<Result<_, _>>()?;
-        Ok(Self { wakeups, size: 1.into(), needed_at: 0.into() })
+        let awaited = (0..threads).map(|_| 0.into()).collect();
+        Ok(Self { wakeups, awaited, size: 1.into(), needed_at: 0.into() })
     }
 
     pub fn size(&self) -> usize {
@@ -75,6 +78,27 @@ impl Crew {
     /// Wakes the thread that serves `group`. If that is just changing, the next looks at the group anyway.
     pub fn ring(&self, group: usize) {
         self.wakeups[group % self.size()].ring();
+    }
+
+    /// Lets `thread` sleep until so many `cores` have brought verdicts. It must then look for verdicts, and sleep only until its next read.
+    ///
+    /// A busy gateway's message has requests for every shard, so the first shard's verdicts complete hardly any. A crew of one may
+    /// have little to do, and is woken for each.
+    pub fn await_verdicts(&self, thread: usize, cores: usize) {
+        self.awaited[thread].store(if self.size() > 1 { cores.cast_signed() } else { 0 }, SeqCst);
+    }
+
+    /// Says that a core has brought verdicts for these `groups`, and wakes the threads that await no more.
+    pub fn bring_verdicts(&self, groups: impl Iterator<Item = usize>) {
+        let groups = groups.fold(0u64, |all, group| all | 1 << group);
+        let size = self.size();
+        for thread in 0..size {
+            let has_verdicts =
+                (thread..self.wakeups.len()).step_by(size).any(|group| groups >> group & 1 == 1);
+            if has_verdicts && self.awaited[thread].fetch_sub(1, SeqCst) <= 1 {
+                self.wakeups[thread].ring();
+            }
+        }
     }
 
     pub fn ring_all(&self) {

@@ -25,6 +25,8 @@ pub struct Queues {
     pub answers: BundleReceiver<Verdict>,
     /// When the core sent the oldest of the answers that are on their way out.
     pub answered_at: Option<Instant>,
+    /// How many cores got parcels from the last read.
+    pub cores_asked: usize,
 }
 
 impl Queues {
@@ -40,6 +42,8 @@ impl CoreQueues for Queues {
     }
 
     fn flush_parcels(&mut self) {
+        let asked = self.requests.iter().filter(|(requests, _)| !requests.is_empty()).count();
+        self.cores_asked = self.cores_asked.max(asked);
         for (requests, wake_core) in &mut self.requests {
             if requests.flush() && requests.is_filling_up() {
                 wake_core();
@@ -96,6 +100,7 @@ impl Group {
     /// Takes new connections, and passes what the gateways have sent to the core. Returns whether they had sent anything.
     pub fn read(&mut self, now: Moment) -> bool {
         self.add_arrivals(now);
+        self.queues.cores_asked = 0;
         let has_events = self.poll_streams();
         self.has_more_datagrams = self.sessions.read_requests(now, &mut self.queues, &mut self.socket);
         mem::take(&mut self.socket.has_received) || has_events
@@ -112,6 +117,11 @@ impl Group {
             // The core's queue was full, and the core does not say when it has space again.
             wait.min(Sessions::<TlsStream>::POLL_EVERY)
         }
+    }
+
+    /// How many cores got parcels from the last read.
+    pub fn cores_asked(&self) -> usize {
+        self.queues.cores_asked
     }
 
     /// When the core sent the oldest of the answers that have left since the last call.

@@ -60,6 +60,8 @@ impl IoThread {
                 last_read = start;
                 timer.note_read(start..self.common.now(), had_input, self.common.intake());
             }
+            let cores = timer.due().and_then(|_| groups.iter().map(|it| it.cores_asked()).min());
+            self.crew().await_verdicts(self.number, cores.unwrap_or(0));
             let timeout = self.answer(groups, timer);
             self.crew().note_work(&mut timesheet, start..self.common.now());
             must_read = timeout.is_zero() || self.wait(groups, timeout, timer.due());

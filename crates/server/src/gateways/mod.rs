@@ -189,7 +189,7 @@ fn start(
     for (number, answers) in (0..).zip(answers) {
         let (arrive, arrivals) = crossbeam_channel::bounded(QUEUED_ARRIVALS);
         let requests = cores.iter().map(|(requests, wake)| (requests.another(), Arc::clone(wake))).collect();
-        let queues = Queues { takers: takers.clone(), requests, answers, answered_at: None };
+        let queues = Queues { takers: takers.clone(), requests, answers, answered_at: None, cores_asked: 0 };
         groups.push(Mutex::new(Group::new(
             number,
             Arc::clone(&common.shared),
@@ -314,11 +314,11 @@ impl RouterHandle {
             self.common.crew.muster(now);
         }
         for WayBack { common, groups } in &mut self.routers {
-            let has_news = has_changed && Arc::ptr_eq(common, &self.common);
-            for (number, answers) in groups.iter_mut().enumerate() {
-                if answers.flush() || has_news {
-                    common.crew.ring(number);
-                }
+            let flushed =
+                groups.iter_mut().enumerate().filter_map(|(number, it)| it.flush().then_some(number));
+            common.crew.bring_verdicts(flushed);
+            if has_changed && Arc::ptr_eq(common, &self.common) {
+                (0..groups.len()).for_each(|number| common.crew.ring(number));
             }
         }
     }
