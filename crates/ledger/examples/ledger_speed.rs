@@ -370,9 +370,17 @@ fn main() -> Result<(), Box<dyn Error>> {
     run.open();
     let only = run.options.only.clone();
     for &traffic in if only.is_empty() { Traffic::value_variants() } else { &only } {
-        let mut calls = Calls::default();
-        (0..run.options.slots).for_each(|_| run.pay(&mut calls, traffic));
-        calls.report(&format!("{traffic:?}"), payments, "payment");
+        let variants: Vec<u64> = std::env::var("TRIAL").unwrap().split(',').map(|it| it.parse().unwrap()).collect();
+        let mut calls: Vec<_> = variants.iter().map(|_| Calls::default()).collect();
+        for slot in 0..run.options.slots as usize * variants.len() {
+            let which = slot / 10 % variants.len();
+            types::trial::set(9, variants[which] % 100);
+            types::trial::set(10, variants[which] / 100);
+            run.pay(&mut calls[which], traffic);
+        }
+        for (variant, calls) in variants.iter().zip(calls) {
+            print!("{variant}: {:.1}, ", calls.0.iter().sum::<Duration>().as_nanos() as f64 / payments as f64);
+        }
     }
     println!("digest of the answers: {:016x}", run.answers.0);
     if !only.is_empty() {

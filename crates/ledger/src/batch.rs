@@ -100,7 +100,7 @@ impl Batch {
         results: &mut Vec<u8>,
     ) -> u32 {
         let (Self { size, commands }, frame) = (self, requests.rest());
-        commands.prepare(state, requests, *size, now_millis);
+        commands.prepare(state, requests, (*size).min(types::trial::get(10, 128) as usize), now_millis);
         let (count, mut index) = (commands.ids.count, 0);
         *size = BATCH.min(*size + count);
         // Only a batch that was sent before a split has others.

@@ -550,6 +550,11 @@ impl Ledger {
         self.applied.end.epoch
     }
 
+    /// Trial.
+    pub fn bytes_since_checkpoint(&self) -> u64 {
+        self.newest().end.bytes_since_checkpoint
+    }
+
     /// Whether that entry ended a checkpoint interval. Every replica says so at the same slots.
     pub fn checkpoint_is_due(&self) -> bool {
         self.applied.checkpoint_is_due

@@ -17,7 +17,7 @@ use crate::undo::Store;
 use crate::{Memory, OutOfMemory};
 
 /// How many commands, or loaded records, have their memory fetched together.
-pub const BATCH: usize = 128;
+pub const BATCH: usize = 256;
 
 /// Foreign rows are charged to no budget, and may be there until the shard has filled its own. So there is address space for both.
 pub const WITH_FOREIGN_ROWS: u64 = 2;

@@ -280,7 +280,7 @@ impl Departures {
     /// Whether waiting for more would save little, and hold up those that are ready.
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.runs.len() >= BATCH / 4
+        self.runs.len() >= types::trial::get(6, BATCH as u64 / 4) as usize
     }
 
     /// Whether `length` more bytes would exceed what one run can hold.

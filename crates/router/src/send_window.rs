@@ -104,7 +104,7 @@ impl Pacer {
                 self.move_to(enough);
             }
         }
-        Duration::from_micros(PERIODS_MICROS[self.step])
+        Duration::from_micros(if self.step >= 9 { types::trial::get(4, 4000) } else { PERIODS_MICROS[self.step] })
     }
 
     /// The shortest period that keeps to the budget even if every connection uses every send window, or else the longest.

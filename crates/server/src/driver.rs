@@ -133,6 +133,7 @@ impl Driver {
         routers: NodeSet,
         is_terminated: impl Fn() -> bool,
     ) -> Result<NodeSet, NodeError> {
+        types::trial::start();
         let mut datagram = Vec::new();
         self.iteration(&mut datagram)?;
         routers.iter().for_each(|router| self.outside.keys.request(router, Need::Restart));
@@ -468,7 +469,7 @@ impl router::Driver for Driver {
     fn time_for_work(&mut self, Now { monotonic: now, .. }: Now) -> impl FnMut() -> bool + use<> {
         let usual = LONGEST_WORK.min(self.slot / 8);
         let tick = self.process.members().map(Node::next_tick).fold(self.process.next_intake(), Moment::min);
-        let until = Instant::now() + (tick.max(now) - now).clamp(usual, usual * STRETCH_BETWEEN_TICKS);
+        let until = Instant::now() + (tick.max(now) - now).clamp(usual, usual * types::trial::get(7, STRETCH_BETWEEN_TICKS.into()) as u32);
         move || Instant::now() < until
     }
 

@@ -30,6 +30,13 @@ impl Address {
         Self(self.0.wrapping_add(LINE_BYTES * lines))
     }
 
+    /// Trial.
+    #[inline]
+    pub fn prefetch_as<const HINT: i32>(self) {
+        // SAFETY: as below.
+        unsafe { std::arch::x86_64::_mm_prefetch::<HINT>(self.0) }
+    }
+
     /// Starts to bring it into the cache.
     ///
     /// Do many of these back to back. In a virtual machine the costly part is translating the address, which

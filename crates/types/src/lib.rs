@@ -46,6 +46,7 @@ mod time;
 pub mod time_count;
 mod top_senders;
 mod transfer;
+pub mod trial;
 mod upgrade_state;
 mod version;
 

@@ -83,6 +83,11 @@ impl Directory {
         }
     }
 
+    #[inline(always)]
+    pub fn prefetch(&self, AccountHash(hash): AccountHash) {
+        types::cache::Address::of(&self.signposts[self.place_of(hash).0]).prefetch();
+    }
+
     #[cold]
     fn search_from(&self, mut segment: usize, hash: u64) -> usize {
         while hash < self.bounds[segment].first {

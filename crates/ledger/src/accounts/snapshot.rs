@@ -162,6 +162,7 @@ impl Accounts {
         }
         let Self { table, annexes, snapshot, listed, .. } = self;
         let mut work = 0;
+        types::trial::phase(1);
         while work < STEP_ACCOUNTS && !snapshot.scan.unvisited.is_empty() && !snapshot.scan.has_part_ready() {
             let unvisited = &mut snapshot.scan.unvisited;
             let groups = unvisited.start..unvisited.end.min(unvisited.start + BATCH / GROUP_ROWS);

@@ -200,10 +200,41 @@ impl Table {
         are_absent: &mut [bool; BATCH],
     ) {
         let (mut homes, count) = ([0; BATCH], count.min(BATCH));
+        let mode = types::trial::get(9, 0);
+        if mode & 8 != 0 {
+            hashes[..count].iter().for_each(|&hash| self.directory.prefetch(hash));
+        }
         for index in 0..count {
             homes[index] = self.home_of(hashes[index]);
         }
-        homes[..count].iter().for_each(|&home| self.prefetch(home));
+        let (groups, all) = (&*self.groups, &homes[..count]);
+        let line = |home: usize, half: usize| Address::of(groups).lines_on(home << 1 | half);
+        match mode & 7 {
+            0 => all.iter().for_each(|&home| self.prefetch(home)),
+            1 => {
+                all.iter().for_each(|&home| line(home, 0).prefetch());
+                all.iter().for_each(|&home| line(home, 1).prefetch());
+            }
+            2 => {
+                std::hint::black_box(all.iter().fold(0, |sum, &home| sum ^ groups[home].links[0]));
+                all.iter().for_each(|&home| line(home, 1).prefetch());
+            }
+            3 => all.iter().for_each(|&home| line(home, 0).prefetch()),
+            4 => {
+                all.iter().for_each(|&home| line(home, 0).prefetch_as::<2>());
+                all.iter().for_each(|&home| line(home, 1).prefetch_as::<2>());
+            }
+            5 => {
+                std::hint::black_box(all.iter().fold(0, |sum, &home| sum ^ u64::from(groups[home].links[0]) ^ groups[home].rows[2].number().0));
+            }
+            6 => {
+                for some in all.chunks(16) {
+                    some.iter().for_each(|&home| line(home, 0).prefetch());
+                    some.iter().for_each(|&home| line(home, 1).prefetch());
+                }
+            }
+            _ => {}
+        }
         let (mut searching, mut absent) = (Picked::default(), Picked::default());
         for index in 0..count {
             let place = self.groups[homes[index]].place_where(|account| account.number().0 == numbers[index]);
@@ -216,7 +247,12 @@ impl Table {
                 absent.push_if(rows[index].place() == 0, index);
                 rows[index].place() != 0
             });
-            searching.iter().for_each(|index| self.prefetch(rows[index].group()));
+            if mode & 16 == 0 {
+                searching.iter().for_each(|index| self.prefetch(rows[index].group()));
+            } else {
+                searching.iter().for_each(|index| line(rows[index].group(), 0).prefetch());
+                searching.iter().for_each(|index| line(rows[index].group(), 1).prefetch());
+            }
             searching.retain(|index| self[rows[index]].number().0 != numbers[index]);
         }
         are_absent.fill(false);

@@ -469,6 +469,7 @@ impl Pages {
     /// Copies a few pieces of the first pages that are owed. False if there was nothing left to do.
     pub fn step_snapshot(&mut self) -> bool {
         let has_work = !self.snapshot.owed.is_empty();
+        types::trial::phase(2);
         for _ in 0..PIECES_IN_STEP {
             if !self.snapshot.owed.is_empty() {
                 self.copy_piece(0);

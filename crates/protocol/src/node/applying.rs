@@ -24,7 +24,7 @@ impl Node {
         replica.settle(cx);
         let run = replica.next_run(cx, is_open);
         replica.is_ledger_slow &= run.is_some() || replica.ledger.here().is_none();
-        let least_loan_bytes = if replica.is_ledger_slow { 0 } else { cx.config.least_loan_bytes };
+        let least_loan_bytes = if replica.is_ledger_slow { 0 } else { types::trial::get(5, cx.config.least_loan_bytes as u64) as usize };
         let is_large = run.as_ref().is_some_and(|run| run.bytes() >= least_loan_bytes);
         // A checkpoint gets only spare time, so that a burst has the whole ledger, until the log needs the space.
         let may_checkpoint =
@@ -84,7 +84,7 @@ impl Node {
         self.tend_ledger();
         if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
             && let Some(run) = replica.next_run(&self.cx, true)
-            && run.bytes() >= self.cx.config.least_loan_bytes
+            && run.bytes() >= types::trial::get(5, self.cx.config.least_loan_bytes as u64) as usize
         {
             self.cx.lend(replica.ledger.lend(run));
         }

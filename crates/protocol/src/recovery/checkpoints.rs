@@ -241,7 +241,7 @@ impl Checkpoints {
     ) {
         let fullness = log.share_after(self.replay_from);
         self.is_hurried = fullness > CHECKPOINT_FROM;
-        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { STEPS_PER_SLOT };
+        self.steps_left = if self.is_hurried { HURRIED_STEPS_PER_SLOT } else { types::trial::get(0, STEPS_PER_SLOT.into()) as u32 };
         self.scrub(cx, log);
         self.resting.make_way(cx, log);
         match &self.stage {
@@ -270,6 +270,7 @@ impl Checkpoints {
         let is_needed = self.published.parts.iter().any(|id| self.garbage.contains(id));
         assert!(!is_needed, "no part of the published checkpoint is ever removed");
         self.is_removing = true;
+        types::trial::phase(4);
         let busy = self.resting.being_made_whole().filter(|id| self.garbage.remove(id)).collect();
         self.resting.forget(&self.garbage);
         cx.run(Job::Remove(std::mem::replace(&mut self.garbage, busy).into_iter().collect()));
@@ -317,7 +318,7 @@ impl Checkpoints {
             }
             SnapshotStep::Part(part) => {
                 let mut bytes_per_s = cx.config.tuning.checkpoint_bytes_per_s;
-                if !(self.is_hurried || self.is_wanted || self.is_repairing) {
+                if !(self.is_hurried || self.is_wanted || self.is_repairing || types::trial::get(12, 0) > 0) {
                     let logged_bytes = log.bytes_after(draft.replay_from);
                     bytes_per_s =
                         bytes_per_s.min(unhurried_bytes_per_s(logged_bytes, cx.awake - draft.began));

@@ -85,7 +85,7 @@ impl Crew {
     /// A busy gateway's message has requests for every shard, so the first shard's verdicts complete hardly any. A crew of one may
     /// have little to do, and is woken for each.
     pub fn await_verdicts(&self, thread: usize, cores: usize) {
-        self.awaited[thread].store(if self.size() > 1 { cores.cast_signed() } else { 0 }, SeqCst);
+        self.awaited[thread].store(if self.size() > 1 && types::trial::get(2, 0) > 0 { cores.cast_signed() } else { 0 }, SeqCst);
     }
 
     /// Says that a core has brought verdicts for these `groups`, and wakes the threads that await no more.
