@@ -355,6 +355,8 @@ pub enum Bug {
     EaseThrottleOnAnyGain,
     /// A joiner whose source keeps letting go of its checkpoint does not slow the shard.
     NoThrottleForLostReplicas,
+    /// A joiner begins its copy again from another replica as soon as its source is away for a moment.
+    CopierLeavesSourceAtOnce,
     /// A joiner may fetch less than one frame in a round trip.
     FetchLessThanAFrame,
     /// A joiner may fetch only a few blocks of the log in a round trip.

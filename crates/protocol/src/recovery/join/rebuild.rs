@@ -48,7 +48,20 @@ struct Copying {
     /// The parts that are not on the disk yet.
     missing: BTreeSet<PartId>,
     began: Moment,
+    /// When its source was last among those that it may copy from.
+    source_seen: Moment,
     bytes_done: u64,
+}
+
+impl Copying {
+    /// Whether its source has been away for longer than the copy is worth.
+    ///
+    /// Another replica's checkpoint has few of the same parts, so a change costs nearly all the time spent so far. A source is often
+    /// away for a moment: it learns of an epoch late, is evicted and comes back, or has a poor path for a while.
+    fn has_waited_enough(&self, cx: &Context) -> bool {
+        let patience = (self.source_seen - self.began).min(cx.timing.call_overdue);
+        cx.since(self.source_seen) >= patience || Bug::CopierLeavesSourceAtOnce.is_planted()
+    }
 }
 
 /// What a retired replica has on its disk while it copies.
@@ -330,9 +343,13 @@ impl Rebuild {
                 self.start_over(cx)
             }
             // A source that falls silent is only left for another. If it was merely paused, the replica goes on.
-            Step::Feeding(..) | Step::Copying(_) if !has_source && !sources.is_empty() => self.start_over(cx),
+            Step::Feeding(..) if !sources.is_empty() => self.start_over(cx),
+            Step::Copying(copying) if !has_source && !sources.is_empty() && copying.has_waited_enough(cx) => {
+                self.start_over(cx)
+            }
             Step::Copying(copying) => {
                 let Some(source) = source else { return };
+                copying.source_seen = cx.awake;
                 let tuning = cx.config.tuning;
                 while copying.calls.len() < tuning.copy_streams.into()
                     && cx.jobs_in_flight < tuning.copy_streams.into()
@@ -484,6 +501,7 @@ impl Rebuild {
                     calls: BTreeMap::new(),
                     missing,
                     began: cx.awake,
+                    source_seen: cx.awake,
                     bytes_done: 0,
                 });
             }
