@@ -21,6 +21,7 @@ mod quota;
 mod readers;
 mod server;
 mod timed_stream;
+pub mod trace;
 pub mod udp;
 pub mod versions;
 mod waiting_room;

@@ -88,7 +88,7 @@ impl Driver {
         fault_seed: u64,
         outside: DriverIo,
     ) -> Self {
-        let mut clock = Clock::new(fault_seed);
+types::x::watch();        let mut clock = Clock::new(fault_seed);
         let now = clock.now();
         Self {
             slot,
@@ -169,7 +169,7 @@ impl Driver {
     fn take_back_ledger(&mut self, now: Now) -> Result<(), NodeError> {
         while let Some((life, applied, took)) = self.ledger_thread.as_ref().and_then(LedgerThread::take_back)
         {
-            self.timings.apply.record(took);
+            self.timings.apply.record(took); net::trace::add(15, took.as_micros() as u64);
             if self.members().is_present(life) {
                 self.process.handle(now, router::Input::Applied(life.member, applied));
                 if let Some(loan) = self.process.member_mut(life.member).and_then(Node::poll_loan) {
@@ -182,7 +182,11 @@ impl Driver {
 
     fn sleep(&mut self, iteration_started: Moment, deadline: Moment) {
         let now = self.clock.monotonic();
-        self.timings.iteration.record(now - iteration_started);
+        net::trace::add(9, (now - iteration_started).as_micros() as u64);
+            for (column, value) in self.process.members().take(1).flat_map(Node::probe).enumerate() { net::trace::max(column, value) }
+for i in [12usize, 13, 14, 22, 23, 24, 25, 26, 27, 28, 29, 30, 31] { net::trace::add(i, types::x::T[i].swap(0, std::sync::atomic::Ordering::Relaxed)); }
+for i in 0..3 { net::trace::add(18 + i, storage::XT[i].swap(0, std::sync::atomic::Ordering::Relaxed)); } net::trace::max(21, (now - iteration_started).as_micros() as u64);
+self.timings.iteration.record(now - iteration_started);
         let awaits_ledger = self.process.replica().is_some_and(Node::awaits_ledger);
         if now < deadline && self.ledger_thread.as_ref().is_none_or(|it| it.allows_sleep(awaits_ledger)) {
             let socket = (!self.network.is_paused(now)).then(|| self.outside.datagrams.as_fd());
@@ -227,8 +231,9 @@ impl Driver {
             | Input::Reply { life, .. }
                 if !self.members().is_present(life) => {}
             Input::Disk(life, done, took) => {
+if let Done::LogRead{..} = done { types::x::add(22, took.as_micros() as u64) } if let Done::PartRead{..} = done { types::x::add(23, took.as_micros() as u64) }
                 if let Done::Synced(_) = done {
-                    self.timings.sync.record(took);
+                    types::x::add(12, took.as_micros() as u64); types::x::add(13, 1000); self.timings.sync.record(took); net::trace::max(16, took.as_micros() as u64 / 100);
                 }
                 self.process.handle(now, router::Input::Disk(life.member, done));
             }

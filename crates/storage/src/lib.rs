@@ -46,3 +46,4 @@ pub use store::{Store, conversion};
 
 /// The version of the on-disk formats that this program reads and writes.
 pub const FORMAT: u32 = 14;
+pub use store::XT;

@@ -86,3 +86,4 @@ pub use top_senders::{SenderKey, TopSenders};
 pub use transfer::{Debt, Errand, Settled, Transfer};
 pub use upgrade_state::UpgradeState;
 pub use version::{Admission, Version, VersionState, Versions, WrongRelease};
+pub mod x;

@@ -116,9 +116,13 @@ impl Sender {
             let next_settling = self.unsettled.next_due().filter(|_| !gave_up);
             let wake_at =
                 [self.next_send(now), next_settling].into_iter().flatten().fold(now + NAP, Ord::min);
-            if wake_at < now + RHYTHM {
+            let before = self.ended.len();
+if wake_at < now + RHYTHM {
                 self.receive(now)?;
-                thread::sleep(now + RHYTHM - self.clock.now());
+                let busy = (self.clock.now() - now).as_micros() as u64;
+            net::trace::add(4, busy); net::trace::max(5, busy); net::trace::add(2, (self.ended.len() - before) as u64);
+            net::trace::max(3, self.ended[before..].iter().map(|it| it.answered.0.saturating_sub(it.arrival.at_ns) / 1_000_000).max().unwrap_or(0));
+thread::sleep(now + RHYTHM - self.clock.now());
             } else {
                 self.receive(wake_at)?;
             }

@@ -19,6 +19,7 @@ pub struct Args {
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_signals()?;
     let report = harness::bench::run(&args.bench, &env::current_exe()?, stop.flag())?;
+    if let Ok(path) = std::env::var("X_AT") { std::fs::write(path + ".json", serde_json::to_string(&report)?)?; }
     if args.json {
         say!("{}", serde_json::to_string(&report)?);
         eprintln!("{report}");

@@ -78,12 +78,13 @@ impl Node {
     /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
     /// A courier reads debts and receipts only in an advance, so a ledger that has any waits for that.
     fn lend_again(&mut self) {
-        if !self.is_calm() || self.ledger().is_some_and(|it| !it.transfers().is_idle()) {
+        let replays = types::x::sw("again", 0) > 0 && matches!(&self.shard_state, ShardState::Loaded(LocalCopy::Replica(it), Role::Joiner(_)) if it.has_backlog());
+        if !(replays || self.is_calm()) || self.ledger().is_some_and(|it| !it.transfers().is_idle()) {
             return;
         }
         self.tend_ledger();
         if let Some(replica) = self.shard_state.replica_mut().filter(|it| !it.checkpoints.is_hurried())
-            && let Some(run) = replica.next_run(&self.cx, true)
+            && let Some(run) = replica.next_run(&self.cx, !replays)
             && run.bytes() >= self.cx.config.least_loan_bytes
         {
             self.cx.lend(replica.ledger.lend(run));

@@ -200,6 +200,14 @@ impl Node {
         }
     }
 
+#[allow(missing_docs)] pub fn probe(&self) -> [u64; 7] {
+                let Some(log) = self.shard_state.copy().map(LocalCopy::log) else { return [0; 7] };
+                let open = log.tail().iter().filter(|it| it.point.slot > log.committed().slot).count() as u64;
+                let standing = match self.report.standing { Standing::Open => 1, Standing::Sealing => 2, Standing::Sealed { .. } => 3,
+                    Standing::Joining { ready: true, .. } => 5, _ => 4 };
+                [self.epoch().0, standing, open, log.tail().len() as u64 - open, self.report.needs_copies.into(),
+                    self.peers.patience(&self.cx).as_millis() as u64, log.durable().slot.0 % 1000]
+            }
     /// Its shard.
     pub fn shard(&self) -> ShardId {
         self.cx.own_shard()

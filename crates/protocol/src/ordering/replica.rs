@@ -192,7 +192,7 @@ impl Replica {
                         && bytes as u64 <= cx.config.tuning.speculation_bytes
                 }
             };
-            if !is_within_bounds || run_bytes >= APPLY_BYTES {
+            if !is_within_bounds || run_bytes >= APPLY_BYTES * (if may_speculate { 1 } else { types::x::sw("run", 1) as usize }) {
                 break;
             }
             if index >= ledger.speculative() {

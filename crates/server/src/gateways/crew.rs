@@ -83,6 +83,7 @@ impl Crew {
 
     /// Learns that a thread has been at `work`, and changes the size if that is called for.
     pub fn note_work(&self, timesheet: &mut Timesheet, work: Range<Moment>) {
+        net::trace::add(10, (work.end - work.start).as_micros() as u64); net::trace::max(11, timesheet.size as u64); net::trace::max(17, (work.end - work.start).as_micros() as u64);
         let (size, groups) = (timesheet.size, self.wakeups.len());
         let Some(percent) = timesheet.add(&work) else { return };
         let half = size.div_ceil(2);

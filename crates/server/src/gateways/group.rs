@@ -35,6 +35,7 @@ impl Queues {
 
 impl CoreQueues for Queues {
     fn push_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
+        net::trace::add(7, parcel.count.into());
         let (node, parcel) = self.takers.address(parcel);
         self.requests[node].0.push(parcel, commands);
     }
@@ -124,6 +125,7 @@ impl Group {
         self.poll.poll(&mut self.events, Some(Duration::ZERO)).expect("an open poll can be read");
         for event in &self.events {
             if let Some(stream) = self.sessions.mark_ready(event.token().0) {
+                net::trace::add(14, 1);
                 stream.handle_event(event);
             }
         }

@@ -279,6 +279,7 @@ impl RouterHandle {
 
     /// Keeps a verdict and its results for the next `flush`.
     pub fn answer(&mut self, verdict: Verdict, results: &[u8]) {
+        net::trace::add(8, verdict.count.into());
         let (router, verdict) = Takers::return_address(verdict);
         self.routers[router].groups[router::io_thread_of(verdict.ticket)].push(verdict, results);
     }

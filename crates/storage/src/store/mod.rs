@@ -157,7 +157,7 @@ impl<D: Disk> Store<D> {
             Job::StorePart { id, bytes, attempt } => {
                 let intact = PartId::of(&bytes) == id;
                 if intact {
-                    parts.write_copy(folder, id, &bytes)?;
+                    let x = std::time::Instant::now(); parts.write_copy(folder, id, &bytes)?; XT[0].fetch_add(x.elapsed().as_micros() as u64, std::sync::atomic::Ordering::Relaxed); XT[2].fetch_add(bytes.len() as u64 / 1000, std::sync::atomic::Ordering::Relaxed);
                     attempt.map_or(Ok(()), |attempt| self.load_early(attempt, id, bytes))?;
                 }
                 Done::PartStored { id, intact }
@@ -293,7 +293,7 @@ impl<D: Disk> Store<D> {
         // The ledger of an earlier attempt gives its memory back first.
         let kept = current.take().filter(|it| it.is_of(&attempt));
         let early_load = current.insert(kept.map_or_else(|| EarlyLoad::begin(&self.terms, attempt), Ok)?);
-        early_load.add((&self.folder, &self.parts), id, bytes)
+        let x = std::time::Instant::now(); let it = early_load.add((&self.folder, &self.parts), id, bytes); XT[1].fetch_add(x.elapsed().as_micros() as u64, std::sync::atomic::Ordering::Relaxed); it
     }
 
     fn take_early_load(&self) -> Option<EarlyLoad> {
@@ -532,3 +532,4 @@ impl<D: Disk> Store<D> {
         Ok(Recovered { ledger, tail, log, checkpoint, replay_from, configuration, born_in, remake, resting })
     }
 }
+#[allow(missing_docs)] pub static XT: [std::sync::atomic::AtomicU64; 3] = [const { std::sync::atomic::AtomicU64::new(0) }; 3];

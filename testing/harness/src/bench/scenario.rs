@@ -176,7 +176,14 @@ fn take_away(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
         measurement.sampler().spare(measurement.setup.victims());
     }
     let at = Instant::now();
+    if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     match measurement.setup.scenario {
+        _ if std::env::var("X_ROUTER").is_ok() => {
+            let router = types::NodeId::router(0);
+            measurement.harness.kill_together([Process::Node(router)]);
+            measurement.sleep_until(at + std::time::Duration::from_millis(1500))?;
+            measurement.start_nodes(NodeSet::default().with(router))?;
+        }
         Scenario::Freeze => victims.for_each(|process| measurement.harness.freeze(process)),
         Scenario::Drain => drain(measurement, victims.collect())?,
         _ => measurement.harness.kill_together(victims),
@@ -214,6 +221,7 @@ fn pause(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
         .map(|node| admin::status(measurement.harness.cluster(), node))
         .collect::<Result<_, _>>()?;
     measurement.sampler().spare(victims);
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     let stopped = Instant::now();
     victims.iter().for_each(|node| measurement.harness.freeze(node));
     thread::sleep(measurement.setup.pause.saturating_sub(stopped.elapsed()));
@@ -244,14 +252,54 @@ fn lose_datagrams(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
 }
 
 fn kill_and_bring_back(measurement: &mut Measurement<'_>) -> Result<(Run, Finding)> {
+    if let Ok(variants) = std::env::var("X_VARIANTS") {
+        measurement.sleep_until(measurement.instant_at(0.0))?;
+        let (victims, mut seen) = (measurement.setup.victims(), Vec::new());
+        for variant in variants.split(' ') {
+            if Instant::now() > measurement.instant_at(1.0) { break }
+            std::fs::write("/dev/shm/x-rejoin/sw", variant)?;
+            let killed = Instant::now();
+            measurement.harness.kill_together(victims.iter());
+            victims.iter().try_for_each(|node| measurement.harness.wipe(node))?;
+            measurement.sleep_until(killed + DOWN_FOR)?;
+            let (started, at) = (Instant::now(), std::time::UNIX_EPOCH.elapsed()?.as_millis());
+            let steal = || std::fs::read_to_string("/proc/stat").unwrap().split_whitespace().nth(8).unwrap().parse::<u64>().unwrap();
+            let before = steal();
+            measurement.start_nodes(victims)?;
+            let comeback = Comeback::watch(measurement, started, &[])?;
+            eprintln!("X {variant} {at} {} {}", (steal() - before) / 100, serde_json::to_string(&comeback)?);
+            seen.push((killed, started, comeback));
+            measurement.sleep_until(Instant::now() + std::time::Duration::from_secs(3))?;
+        }
+        let end = Instant::now();
+        measurement.harness.kill_together((measurement.setup.grid.nodes() - victims).iter());
+        measurement.harness.ask_load_to_stop();
+        let run = measurement.finish()?;
+        for (killed, started, it) in &seen {
+            let copying = it.copying.clone().unwrap();
+            eprintln!("Y {}", serde_json::to_string(&[*killed..*started, copying.clone(), copying.end..it.admission.end].map(|it| run.span(it).figures))?);
+        }
+        let (killed, started, comeback) = seen.pop().unwrap();
+        let finding = Finding::Returned {
+            around_fault: around(&run, killed..killed),
+            while_copying: None,
+            while_away: run.span(started..comeback.admission.start).figures,
+            around_admission: around(&run, comeback.admission.clone()),
+            comeback,
+            measured_until: end - run.origin,
+        };
+        return Ok((run, finding));
+    }
     measurement.sleep_until(measurement.instant_at(FAULT_AT))?;
     let (victims, scenario, killed) =
         (measurement.setup.victims(), measurement.setup.scenario, Instant::now());
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path, std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     let wipes = scenario != Scenario::Restart;
     measurement.harness.kill_together(victims.iter());
     if wipes {
         victims.iter().try_for_each(|node| measurement.harness.wipe(node))?;
     }
+if let Ok(path) = std::env::var("X_AT") { std::fs::write(path + "2", std::time::UNIX_EPOCH.elapsed()?.as_millis().to_string())?; }
     measurement.sleep_until(killed + DOWN_FOR)?;
     let (started, comeback) = if scenario == Scenario::Replace {
         wait_for_replacements(measurement)?

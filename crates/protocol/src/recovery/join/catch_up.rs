@@ -58,7 +58,7 @@ pub struct CatchUp {
     pipeline: Pipeline,
     /// When the source was last in this node's epoch.
     source_seen: Moment,
-    next_call: Moment,
+    next_call: Moment, x_at: Moment,
     fetched: Fetched,
     /// In bytes of the source's log, like the lag.
     fetched_bytes: u64,
@@ -85,7 +85,7 @@ impl CatchUp {
             lacking: ReplicaSet::EMPTY,
             pipeline: Pipeline::default(),
             source_seen: cx.awake,
-            next_call: cx.awake,
+            next_call: cx.awake, x_at: cx.awake,
             fetched: Fetched::default(),
             fetched_bytes: 0,
             level_at: None,
@@ -149,7 +149,9 @@ impl CatchUp {
         let epoch = configuration.epoch;
         self.append_fetched(cx, log, configuration);
         // One range is applied while the next goes into the log. The others wait in the pipeline.
-        let is_behind = log.next_to_settle().is_some() && log.tail_bytes() > 2 * cx.log_range_bytes();
+        let is_behind = log.next_to_settle().is_some() && log.tail_bytes() > types::x::sw("behind", 2) as usize * cx.log_range_bytes();
+        let dt = cx.since(std::mem::replace(&mut self.x_at, cx.awake)).as_micros() as u64;
+        if !cx.is_witness() { types::x::add(if !self.fetched.entries.is_empty() { 26 } else if is_behind { 27 } else { 28 }, dt); }
         if let Some(source) = self.source().filter(|_| self.fetched.entries.is_empty() && !is_behind)
             && let Some(arrival) = self.pipeline.take(cx, epoch, log.end().slot)
         {
@@ -304,7 +306,7 @@ impl CatchUp {
         let bytes: u64 = fetched.entries.iter().map(|entry| entry.body.len() as u64).sum();
         let covered_bytes = if Bug::EaseThrottleOnAnyGain.is_planted() { bytes } else { covered_bytes };
         self.fetched_bytes = self.fetched_bytes.saturating_add(covered_bytes);
-        cx.counters.fetched_bytes += bytes;
+        cx.counters.fetched_bytes += bytes; types::x::add(29, bytes / 1000);
         if end.slot >= durable.slot {
             if self.level_at.replace(arrived).is_none() {
                 self.first_level_at = arrived;

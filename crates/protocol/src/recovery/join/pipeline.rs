@@ -55,7 +55,7 @@ impl Pipeline {
     /// Asks for later ranges. Frames share the link, so these may gain on the source only as fast as a
     /// checkpoint is copied. What its log grows by is free, as a member would be sent that too.
     pub fn ask_ahead(&mut self, cx: &mut Context, source: ReplicaId, epoch: Epoch, end: Slot) {
-        while self.calls.len() < cx.config.tuning.copy_streams.into()
+        while self.calls.len() < types::x::sw("streams", cx.config.tuning.copy_streams.into()) as usize
             && self.pace.allows(cx.awake)
             && let Some(last) = self.calls.back()
             && let Some(&after) = self.starts.iter().find(|&&start| start > last.after)
@@ -71,7 +71,7 @@ impl Pipeline {
 
     pub fn handle_reply(&mut self, cx: &Context, id: CallId, reply: Option<CopyReply>) {
         if let Some(call) = self.calls.iter_mut().find(|call| call.id == id) {
-            call.ended = Some((cx.awake, reply));
+            types::x::add(24, cx.since(call.made).as_micros() as u64); call.ended = Some((cx.awake, reply));
         }
     }
 
@@ -90,7 +90,7 @@ impl Pipeline {
                 self.pace.spend(
                     cx.awake,
                     gained.min(cx.log_range_bytes() as u64),
-                    cx.config.tuning.copy_bytes_per_s,
+                    cx.config.tuning.copy_bytes_per_s * types::x::sw("pace", 1),
                 );
             }
         }

@@ -351,8 +351,8 @@ impl Rebuild {
                 let Some(source) = source else { return };
                 copying.source_seen = cx.awake;
                 let tuning = cx.config.tuning;
-                while copying.calls.len() < tuning.copy_streams.into()
-                    && cx.jobs_in_flight < tuning.copy_streams.into()
+                while (copying.calls.len() as u64) < types::x::sw("parts", tuning.copy_streams.into())
+                    && (cx.jobs_in_flight as u64) < types::x::sw("parts", tuning.copy_streams.into())
                     && self.pace.allows(cx.awake)
                     && let Some(id) = copying.wanted.pop()
                 {

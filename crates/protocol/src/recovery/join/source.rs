@@ -143,7 +143,7 @@ impl Source {
         peers: &Peers,
     ) {
         self.adjust_rate(cx, &replica.log);
-        self.serve_parts(cx);
+        types::x::add(25, self.spare_rate.bytes_per_s() >> 20); self.serve_parts(cx);
         self.unpin_absent(cx, peers);
         self.unpin_for_space(
             cx,
@@ -392,7 +392,7 @@ fn empty_range(
         durable: log.durable(),
         lag_bytes: log.file.bytes_after(position),
         covered_bytes,
-        next_starts: ends.take(cx.config.tuning.copy_streams.into()).collect(),
+        next_starts: ends.take(types::x::sw("streams", cx.config.tuning.copy_streams.into()) as usize).collect(),
         pledges: log.file.pledges_after(Slot(0)).collect(),
     }
 }

@@ -73,7 +73,7 @@ impl SpareRate {
         // Many processes on one machine may all be copied at once, so each has been given only a share of the usual rate.
         let share = tuning.copy_bytes_per_s as f64 / Tuning::default().copy_bytes_per_s as f64;
         let share = if tuning.is_copy_rate_fixed { 1.0 } else { share.min(1.0) };
-        let least = (LEAST_BYTES_PER_S * share).max(bytes as f64 / timing.longest_copy.as_secs_f64());
+        let least = (LEAST_BYTES_PER_S * share).max(bytes as f64 / types::x::sw("copy", timing.longest_copy.as_secs()) as f64);
         self.bytes_per_s = Some(rate.max(least));
     }
 }
