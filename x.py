@@ -40,7 +40,7 @@ def overload(args, **env):
     out, t = bench("--scenario overload --overload-rate 9M --rate 3M --accounts 20M --history-share 0.01 " + args, env | fresh(), 90)
     start = json.loads(Path("/dev/shm/x-rejoin/at.json").read_text())["started_ns"] // 10**6
     return f"== {args} {env} {t:.0f}s\n" + lines(out, "overload") + " ".join(re.findall(r"steal \S+|check +\w+", out)) + "\n" + " ".join(f"{k['p99_ms'] or -1:.0f}" + (f"/{k['refused']//1000}k" if k["refused"] else "") + " |" * (i in (59, 99)) for i, k in enumerate(json.loads(Path("/dev/shm/x-rejoin/at.json").read_text())["ticks"]) if i >= 20) + "\n" + table([("r0", "Ep Unap inn core led io Crew Sy"), ("load", "answ Lat busy Rnd Walk walk")], start, (5200, 18000), 400)
-N = dict(Ep=0, St=1, Unc=2, Unap=3, Call=4, Pat=5, inn=7, out=8, core=9, io=10, Crew=11, dgin=12, dgout=13, tcp=14, led=15, Sy=16, Io=17, wr=18, ld=19, mb=20, Co=21, sy=12, syn=13, rdlog=22, rdpart=23, call=24, rate=25, wlog=26, wled=27, wnet=28, fmb=29)
+N = dict(Ep=0, St=1, Unc=2, Unap=3, Call=4, Pat=5, Dur=6, inn=7, out=8, core=9, io=10, Crew=11, dgin=12, dgout=13, tcp=14, led=15, Sy=16, Io=17, wr=18, ld=19, mb=20, Co=21, sy=12, syn=13, rdlog=22, rdpart=23, call=24, rate=25, wlog=26, wled=27, wnet=28, fmb=29)
 L = dict(ping=1, answ=2, Lat=3, busy=4, Rnd=5, close=6, move=7, dial=8, dg=9, tcp=10, Walk=11, walk=12)
 def table(cols, start, span, step):
     cs = [(array.array("I", Path("/dev/shm/x-rejoin/tr", p).read_bytes()), (L if p == "load" else N)[k], k) for p, ks in cols for k in ks.split()]

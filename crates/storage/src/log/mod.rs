@@ -325,7 +325,7 @@ impl Log {
     /// A job makes up for what the lead has lost, so stamping keeps up however long its syncs take.
     pub fn poll_stamp(&mut self) -> Option<LogPosition> {
         let (synced, step) = (self.synced_head, ring::whole_pages(STAMP_BYTES.min(self.ring.bytes() / 16)));
-        let wanted = synced + (synced.0 / step).min(MOST_STAMPS_AHEAD) * step;
+        let wanted = synced + (synced.0 / step).max(types::x::sw("a", 0)).min(MOST_STAMPS_AHEAD) * step;
         let stamped = self.stamped_to.max(synced);
         if self.is_stamping || stamped >= wanted || stamped.0 >= self.ring.bytes() {
             return None;
