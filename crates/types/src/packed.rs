@@ -35,6 +35,12 @@ pub fn unpack<const N: usize>(widths: u32, reader: &mut Reader) -> Result<[u64; 
     Ok(values)
 }
 
+/// How many bytes [`unpack`] would take.
+#[inline]
+pub fn length<const N: usize>(widths: u32) -> usize {
+    (0..N).map(|field| (widths >> (3 * field) & 7) as usize + 1).sum()
+}
+
 /// Appends `widths u16 | values`, for up to five, which leaves the top bit of the widths for `flag`.
 pub fn append<const N: usize>(values: [u64; N], flag: u16, out: &mut Vec<u8>) {
     let mut packed = [[0; 8]; N];

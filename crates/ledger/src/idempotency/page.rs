@@ -114,10 +114,17 @@ impl<'a> PageReader<'a> {
         Some((outcome, balance))
     }
 
-    /// Passes over the next if it is a plain authorization that surely has another ID, and returns whether it did.
+    /// Passes over the next if it surely has another ID and is of a usual form, and returns whether it did.
     #[inline(always)]
     pub fn skip_other_than(&mut self, id: RequestId) -> bool {
-        !StoredResponse::may_have_id(self.rest(), id) && self.skim_payment().is_some()
+        !StoredResponse::may_have_id(self.rest(), id) && (self.skim_payment().is_some() || self.skim())
+    }
+
+    #[inline(always)]
+    fn skim(&mut self) -> bool {
+        let mut reader = Reader::new(self.rest());
+        let framed = StoredResponse::skim_at(self.next, self.origin, &mut reader);
+        framed.inspect(|it| (self.reader, self.next) = (reader, it.next())).is_some()
     }
 
     #[inline(always)]

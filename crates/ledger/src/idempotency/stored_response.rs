@@ -406,7 +406,7 @@ impl StoredResponse {
     /// Whether the one that `bytes` begin with has the low 64 bits of `id`.
     #[inline(always)]
     pub(super) fn may_have_id(bytes: &[u8], id: RequestId) -> bool {
-        bytes[2..].starts_with(&(id.0 as u64).to_le_bytes())
+        bytes[2..].first_chunk() == Some(&(id.0 as u64).to_le_bytes())
     }
 
     /// The outcome, the balance and the length of the one that `bytes` begin with, if it is a plain authorization without a place.
@@ -420,6 +420,28 @@ impl StoredResponse {
         let at = FIXED_BYTES + width(0) + width(1);
         let balance = u64::from_le_bytes(*bytes[at..].first_chunk()?) & u64::MAX >> (64 - 8 * width(2));
         Some((outcome, unzigzag(balance), at + width(2) + width(3)))
+    }
+
+    /// Takes one from `reader`, and returns only where it stands, as [`decode_at`](Self::decode_at) would. It declines those whose
+    /// rest has more than an amount and a day.
+    #[inline(always)]
+    pub(super) fn skim_at(framed: Framed, origin: Origin, reader: &mut Reader) -> Option<Framed> {
+        let head = u32::from(reader.u16().ok()?);
+        reader.bytes(FIXED_BYTES - 2 + packed::length::<4>(head)).ok()?;
+        let framed = if head & HAS_PLACE == 0 { framed } else { Framed::decode(origin, reader).ok()? };
+        match head >> FORM_SHIFT {
+            ..WITH_DAY => Some(framed),
+            DETAILED => {
+                let &[kind, outcome, widths] = reader.bytes(3).ok()?.first_chunk()?;
+                let has_more = widths & (HAS_HOLD | HAS_FIRST_SHARD) != 0
+                    || outcome & HAS_CURRENCY != 0
+                    || Kind(kind).base().is_forced()
+                    || Kind(kind).base() == Kind::EVENT;
+                reader.bytes(packed::length::<2>(widths.into())).ok()?;
+                (!has_more).then_some(framed)
+            }
+            _ => None,
+        }
     }
 
     #[inline(never)]
@@ -453,7 +475,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn the_longest_of_each_kind_fits_in_its_space() {
+    fn the_longest_of_each_kind_fits_in_its_space_and_is_skimmed_whole_or_not_at_all() {
         let event = Event { fee: i64::MIN, ..Event::new(types::Step::P01, types::EventClass::Row, i64::MIN) };
         let fact = Fact { event, approved: 0, former_digest: u64::MAX, cap_day: u64::MAX, counted: i64::MIN };
         let [posted_change, held_change, arrears_change] = [i64::MIN; 3];
@@ -462,7 +484,14 @@ mod tests {
             Detail { day: Day((1 << 48) - 1), first_shard: Some(ShardId(511)), ..Detail::moved(u64::MAX) };
         let with_hold = Detail { hold: RequestId(u128::MAX), ..plain };
         let declined = Detail { amount: 0, currency: Currency::new(999), ..plain };
+        let usual = Detail { first_shard: None, ..plain };
         for (kind, detail) in [
+            (Kind::TRANSFER, usual),
+            (Kind::TRANSFER, plain),
+            (Kind::TRANSFER, Detail { first_shard: None, ..declined }),
+            (Kind::INCREASE_HOLD, Detail { first_shard: None, ..with_hold }),
+            (Kind::POST, usual),
+            (Kind::EVENT, Detail { event: Some(StoredEvent { fact, applied }), ..usual }),
             (Kind::FORCE_HOLD, declined),
             (Kind::EVENT, Detail { event: Some(StoredEvent { fact, applied }), ..declined }),
             (Kind::INCREASE_HOLD, with_hold),
@@ -486,6 +515,11 @@ mod tests {
                 StoredResponse::decode(Origin::default(), &mut Reader::new(&bytes[..length])),
                 Ok(longest)
             );
+            let reader = &mut Reader::new(&bytes[..length]);
+            let skimmed = StoredResponse::skim_at(Framed::default(), Origin::default(), reader);
+            let is_usual = detail == usual && kind == Kind::TRANSFER;
+            assert_eq!(skimmed, is_usual.then_some(longest.framed));
+            assert!(!is_usual || reader.is_empty());
         }
     }
 }
