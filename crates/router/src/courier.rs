@@ -20,6 +20,10 @@ use crate::{Forwarder, Parcel, Verdict};
 /// So many of the errands that have failed are tried again at a time. Each success lets two more go, so a shard that is down costs
 /// little, and one that is back gets all within a few round trips.
 const PROBES: usize = 64;
+/// One command forgets only some thousands of receipts, and delays the payments behind it. So a shard that has several times this many
+/// from each payers' shard asks as many times as often, up to a limit.
+const RECEIPTS_FOR_A_QUESTION: u64 = 1_024;
+const MOST_HASTE: u64 = 5;
 
 /// The errands for one shard. A shard that is slow or down delays only its own.
 #[derive(Default)]
@@ -161,8 +165,7 @@ impl Round {
         let Some(payees) = ledger.scope().map(|it| it.buckets).filter(|_| now >= self.next_ask) else {
             return;
         };
-        self.next_ask = now + timing.ask_for_debts;
-        let mut bucket = BucketId(0);
+        let (mut bucket, mut asked) = (BucketId(0), 0);
         while let Some(transfer) = transfers.first_receipt_from(bucket) {
             let shard = map.shard_for(transfer.payer);
             let lane = self.lanes.entry(shard).or_default();
@@ -170,8 +173,10 @@ impl Round {
                 lane.ready.push_front(Errand::Ask { payer: transfer.payer, payees });
             }
             self.payee = transfer.payee;
-            bucket = map.buckets_of(shard).expect("the map has named it").end;
+            (bucket, asked) = (map.buckets_of(shard).expect("the map has named it").end, asked + 1);
         }
+        let haste = transfers.stats().receipts / (RECEIPTS_FOR_A_QUESTION * asked.max(1));
+        self.next_ask = now + timing.ask_for_debts / haste.clamp(1, MOST_HASTE) as u32;
     }
 }
 

@@ -161,10 +161,8 @@ impl Transfers {
 
     /// The slot of the oldest debt to these buckets that still needs its receipt.
     pub(crate) fn oldest_debt_to(&self, payees: Buckets) -> Option<Slot> {
-        let first_from = |bucket| Some(*self.undecided.range((bucket, Slot(0))..).next()?.0);
-        let oldest =
-            std::iter::successors(first_from(payees.first), |(it, _)| first_from(BucketId(it.0 + 1)));
-        oldest.take_while(|(bucket, _)| *bucket < payees.end).map(|(_, slot)| slot).min()
+        let keys = (payees.first, Slot(0))..(payees.end, Slot(0));
+        self.undecided.range(keys).map(|(&(_, slot), _)| slot).min()
     }
 
     /// Whether it may have had a receipt that is gone.
