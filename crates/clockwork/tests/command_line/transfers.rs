@@ -135,7 +135,8 @@ impl Drop for Stop<'_> {
 fn no_money_is_made_or_lost_through_a_kill_a_pause_a_split_and_restores() {
     let layout = Layout::small(Grid { spares: 3, ..Grid::new(2, 2) });
     let mut harness = Harness::started(&layout.set("checkpoint_every", "64KiB").set("part_bytes", "16KiB"));
-    let traffic = Traffic { accounts: 12, opening_balance: 50_000, rate: 2_000, threads: 1, across: None };
+    let traffic =
+        Traffic { accounts: 12, opening_balance: 50_000, rate: 2_000, threads: 1, across: None, seed: 0 };
     let (cluster, stop) = (harness.cluster().clone(), AtomicBool::new(false));
     traffic.open(&cluster).unwrap();
     let history = thread::scope(|scope| {

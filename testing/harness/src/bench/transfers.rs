@@ -13,6 +13,8 @@ use anyhow::{Result, ensure};
 use check::{Class, Record};
 use client::{Client, Completion, Driver, Endpoints, GatewayIndex, Options, Role};
 use config::Cluster;
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
 use serde::Serialize;
 use types::{AccountId, Grid, HashKey, Instruction, RequestId, ShardMap};
 use zerocopy::FromZeros;
@@ -62,6 +64,8 @@ pub struct Traffic {
     pub threads: u32,
     /// With a map, each transfer is between two of its shards. Without, some are to an account that does not exist.
     pub across: Option<ShardMap>,
+    /// It decides each thread's payers, payees and amounts.
+    pub seed: u64,
 }
 
 /// The figures of one run.
@@ -94,6 +98,7 @@ pub fn run(args: &Args, binary: &Path) -> Result<Report> {
         rate: args.rate.get(),
         threads: args.threads.get(),
         across: Some(ShardMap::new(key, args.shards)),
+        seed: rand::random(),
     };
     let (cluster, length) = (harness.cluster(), Duration::from_secs(args.seconds.get().into()));
     traffic.open(cluster)?;
@@ -151,8 +156,9 @@ impl Traffic {
             let threads = Vec::from_iter((0..).zip(drivers).map(|(thread, driver)| {
                 let numbers = (thread..count).step_by(self.threads as usize);
                 let due = numbers.map(move |it| start_ns + it * 1_000_000_000 / u64::from(self.rate));
+                let random = Xoshiro256PlusPlus::seed_from_u64(self.seed ^ thread);
                 scope.spawn(move || {
-                    self.drive(driver, due.take_while(|_| !stop.load(Ordering::Relaxed)), clock)
+                    self.drive(driver, due.take_while(|_| !stop.load(Ordering::Relaxed)), random, clock)
                 })
             }));
             let histories = threads.into_iter().map(|it| it.join().expect("a sender does not panic"));
@@ -180,6 +186,7 @@ impl Traffic {
         &self,
         mut driver: Driver<usize>,
         due: impl Iterator<Item = u64>,
+        mut random: impl Rng,
         clock: Clock,
     ) -> Result<Vec<Record>> {
         let mut records = Vec::with_capacity(due.size_hint().1.unwrap_or(0).min(1 << 24));
@@ -191,7 +198,8 @@ impl Traffic {
         while due.peek().is_some() || ended < records.len() {
             let (now_ns, deadline) = (clock.now(), driver.now() + TIMEOUT);
             while let Some(at_ns) = due.next_if(|&it| it <= now_ns) {
-                let (mut record, id) = (self.draw(at_ns), RequestId::new(at_ns / 1_000_000, rand::random()));
+                let mut record = self.draw(at_ns, &mut random);
+                let id = RequestId::new(at_ns / 1_000_000, random.random());
                 note_sending(&mut record, clock, id);
                 let transfer =
                     Instruction::Transfer { to: AccountId(record.detail().into()), amount: record.amount };
@@ -210,18 +218,18 @@ impl Traffic {
         Ok(records)
     }
 
-    fn draw(&self, at_ns: u64) -> Record {
-        let payer = if rand::random_ratio(1, 3) { 1 } else { rand::random_range(1..=self.accounts) };
+    fn draw(&self, at_ns: u64, random: &mut impl Rng) -> Record {
+        let payer = if random.random_ratio(1, 3) { 1 } else { random.random_range(1..=self.accounts) };
         let is_fit = |&payee: &u64| match &self.across {
             Some(map) => {
                 payee <= self.accounts && map.shard_for(AccountId(payee)) != map.shard_for(AccountId(payer))
             }
             None => payee != payer,
         };
-        let payee = std::iter::repeat_with(|| rand::random_range(1..=self.accounts + 1))
+        let payee = std::iter::repeat_with(|| random.random_range(1..=self.accounts + 1))
             .find(is_fit)
             .expect("endless");
-        let (kind, amount) = (check::Kind::TRANSFER, rand::random_range(1..=10_000));
+        let (kind, amount) = (check::Kind::TRANSFER, random.random_range(1..=10_000));
         Record { at_ns, account: payer, amount, kind, ..Record::new_zeroed() }.with_detail(payee as u32)
     }
 }
