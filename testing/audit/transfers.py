@@ -21,7 +21,7 @@ from random import Random
 
 import pyarrow.parquet
 from cluster import Cluster, Stuck, as_options, loopback, until
-from record import READ, UNAVAILABLE, Request
+from record import FORBIDDEN, INVALID, READ, UNAVAILABLE, UNKNOWN, Request, now
 from transfer_clients import RING, Clients
 from transfer_promises import CHECKS, DEBIT, TRANSFER, Change, History, forgeries
 
@@ -98,21 +98,22 @@ class Life:
         clients.sends_transfers = False
         clients.start(self.options.clients)
         cluster.binary = self.options.binary
-        early = []
+        early, upgraded_at = [], {}
         for name in self.random.sample(list(cluster.running), len(cluster.running)):
             early += [clients.send(clients.new(TRANSFER, payer, 5, (7).to_bytes(8, "little"))) for payer in range(1, 7)]
             await cluster.kill([name])
+            upgraded_at[name] = now()
             self.start([name])
             await clients.settle_all([clients.read(account) for account in RING])
         await self.insist("wait --seconds 5")
         await clients.stop()
         for attempt in (each.result() for each in early if each.done()):
             self.counts[f"transfers with outcome {attempt.outcome} beside the old program"] += 1
-            if attempt.is_decided():
-                raise Stuck(f"before finalizing, {attempt}")
             # The old program knows no such kind of request, so it may call it `invalid` or `forbidden`.
-            if attempt.is_refused():
+            if attempt.outcome in (INVALID, FORBIDDEN) and attempt.sent < upgraded_at[attempt.node]:
                 self.history.attempts[self.history.attempts.index(attempt)] = attempt._replace(outcome=UNAVAILABLE)
+            elif attempt.outcome not in (UNKNOWN, UNAVAILABLE):
+                raise Stuck(f"before finalizing, {attempt}")
         clients.sends_transfers = not self.options.without_transfers
         clients.start(self.options.clients)
         await asyncio.gather(self.insist("upgrade --finalize"), self.strike(2))
