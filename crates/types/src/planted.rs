@@ -38,6 +38,8 @@ pub enum Bug {
     ReturnAfterTimeout,
     /// Rule 25: the retry of a transfer that was returned gets `ok`.
     ForgetReturn,
+    /// Rule 25: a busy ledger is lent again at once, before a courier has read its debts.
+    LoansStarveCourier,
     /// Rule 1: a replica takes a late sequencer's slot to be empty.
     SilenceIsEmpty,
     /// Rule 2: a sequencer frames commands in a slot that it has already closed.

@@ -78,7 +78,8 @@ impl Node {
     /// next advance. Only a calm epoch may do that, as it needs the ledger for nothing but the duties of a tick.
     /// A courier reads debts and receipts only in an advance, so a ledger that has any waits for that.
     fn lend_again(&mut self) {
-        if !self.is_calm() || self.ledger().is_some_and(|it| !it.transfers().is_idle()) {
+        let has_errands = self.ledger().is_some_and(|it| !it.transfers().is_idle());
+        if !self.is_calm() || (has_errands && !Bug::LoansStarveCourier.is_planted()) {
             return;
         }
         self.tend_ledger();

@@ -109,6 +109,9 @@ pub struct Setup {
     slot: humantime::Duration,
     #[arg(long, default_value_t = Tuning::default().shards_per_slot)]
     shards_per_slot: u16,
+    /// The longest that a job of a disk takes, and that a loan does besides its commands. The shortest is an eighth of it.
+    #[arg(long, default_value = "400us")]
+    disk_job: humantime::Duration,
     /// Entries of this size together are applied by a loan.
     #[arg(long, default_value = "16KiB")]
     least_loan: ByteSize,
@@ -235,7 +238,7 @@ impl Setup {
             datagram: *self.datagram_takes,
             most_steps: (!self.command_takes.is_zero()).then_some(2),
             least_loan_bytes: self.least_loan.0 as usize,
-            disk_job: Duration::from_micros(400),
+            disk_job: *self.disk_job,
             arbiter_timeout: arbiter::CALL_TIMEOUT,
         }
     }
