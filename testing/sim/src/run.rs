@@ -99,8 +99,6 @@ impl Run {
         }
         let may_upgrade = parameters.profile == Profile::Storm && parameters.spares.neighbours.is_none();
         let is_upgraded = may_upgrade && self.seed % 3 == 1 && !self.is_plain;
-        // Here a router without a replica never learns that an upgrade is finalized, and so would admit no transfer.
-        parameters.traffic.has_transfers &= !is_upgraded || parameters.grid.routers == 0;
         let version = if is_upgraded { types::Version::PREVIOUS } else { types::Version::CURRENT };
         let mut world = World::new(parameters, version, self.seed, trace);
         if self.seed % 7 < 2 && !self.is_plain {

@@ -1,29 +1,79 @@
 //! Money that moves between accounts is conserved: in the answers, and at every slot of the feed (Rule 25).
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use types::feed::Change;
-use types::{Instruction, Kind, Outcome, Slot};
+use types::{AccountId, Instruction, Kind, Outcome, RequestId, Slot};
 
-use super::history::Attempt;
+use super::history::{Attempt, GivenUp, History};
 use crate::failure::{Step, demand};
 use crate::workload::{TRANSFER_ACCOUNTS, TRANSFER_LIMIT};
 
+/// What an accepted loss excuses. All other transfers, before it and after it, must conserve money.
+pub struct Loss<'a> {
+    given_up: &'a GivenUp,
+    /// The transfers to or from its shard that may have had a step in the slots that were given up.
+    doubtful: BTreeSet<(AccountId, RequestId)>,
+    /// Whether it has taken the opening of one of the accounts, which then has no known balance.
+    has_taken_account: bool,
+}
+
+impl<'a> Loss<'a> {
+    pub fn new(given_up: &'a GivenUp, at_nodes: &History) -> Self {
+        let (all, shard) = (at_nodes.attempts(), given_up.shard);
+        let name = |it: &Attempt| (it.ask.account, it.ask.id);
+        // What had its answer when one of these was sent lies before the cut.
+        let kept_reads = all.iter().filter(|it| {
+            it.ask.is_read()
+                && it.is_decided()
+                && it.shard == shard
+                && it.position.slot < *given_up.slots.start()
+        });
+        let kept_until = kept_reads.map(|it| it.sent).max();
+        let transfers = || all.iter().filter(|it| it.ask.kind == Kind::TRANSFER);
+        let kept = transfers().filter(|it| it.is_decided() && it.answered < kept_until);
+        let touched = transfers().filter(|it| {
+            it.sent < given_up.at && (it.shard == shard || at_nodes.payees_shard(it) == Some(shard))
+        });
+        let opens = |it: &Attempt| it.ask.kind == Kind::OPEN && TRANSFER_ACCOUNTS.contains(&it.ask.account.0);
+        Self {
+            given_up,
+            doubtful: &BTreeSet::from_iter(touched.map(name)) - &kept.map(name).collect(),
+            has_taken_account: all.iter().any(|it| opens(it) && given_up.has(it)),
+        }
+    }
+
+    /// A doubtful transfer may have moved either side or neither, and its retry may have done so again.
+    fn revise(&self, attempt: &Attempt, record: check::Record) -> Vec<check::Record> {
+        if !self.doubtful.contains(&(attempt.ask.account, attempt.ask.id)) || attempt.ask.is_read() {
+            return Vec::from_iter((!self.given_up.has(attempt)).then_some(record));
+        }
+        let unknown =
+            check::Record { outcome: check::Outcome::UNKNOWN, slot: 0, place: 0, balance: 0, ..record };
+        vec![unknown, check::Record { id_low: !unknown.id_low, ..unknown }]
+    }
+}
+
 /// The history checker numbers the accounts that exist from 1.
-pub fn check_history(place: &str, attempts: &[Attempt], terms: &check::Terms) -> Step {
-    let record = |attempt: &Attempt| {
+pub fn check_history(place: &str, history: &History, loss: Option<&Loss>, terms: &check::Terms) -> Step {
+    if loss.is_some_and(|it| it.has_taken_account) {
+        return Ok(());
+    }
+    let records_of = |attempt: &Attempt| {
         let record = check::Record {
             account: attempt.ask.account.0 - TRANSFER_ACCOUNTS.start,
             ..attempt.plain_record()
         };
-        match Instruction::parse(&attempt.ask.request()) {
+        let record = match Instruction::parse(&attempt.ask.request()) {
             Some(Instruction::Transfer { to, .. }) => {
                 record.with_detail((to.0 - TRANSFER_ACCOUNTS.start) as u32)
             }
             _ => record,
-        }
+        };
+        loss.map_or_else(|| vec![record], |it| it.revise(attempt, record))
     };
-    let records = Vec::from_iter(attempts.iter().filter(|it| it.ask.is_about_transfers()).map(record));
+    let attempts = history.attempts().iter().filter(|it| it.ask.is_about_transfers());
+    let records = Vec::from_iter(attempts.flat_map(records_of));
     let accounts = TRANSFER_ACCOUNTS.end - TRANSFER_ACCOUNTS.start - 1;
     let report =
         check::check_transfers(&records, &check::Terms { accounts, limit: TRANSFER_LIMIT, ..*terms }, false);

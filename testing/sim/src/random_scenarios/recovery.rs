@@ -40,11 +40,27 @@ pub fn recover(world: &mut World) -> Step {
     world.audit_feed()
 }
 
-/// No client has to come back for that. Unless answers were given up, the accounts then have what they were opened with.
+/// No client has to come back for that. The accounts then have what they were opened with. If answers were given up, more transfers
+/// must keep whatever sum that has left.
 fn demand_transfers_end(world: &mut World) -> Step {
     if !world.parameters.traffic.has_transfers {
         return Ok(());
     }
+    let mut left_by_loss = 0;
+    if matches!(world.checker.expect, Expect::LostAnswersIn(_)) {
+        left_by_loss = settle_transfers(world)?;
+        world.set_traffic(true);
+        world.run_for(world.parameters.slots(300))?;
+        world.set_traffic(false);
+        world.demand("every request has its answer", |world| world.unfinished_errands() == 0)?;
+    }
+    let made = settle_transfers(world)? - left_by_loss;
+    demand!(made == 0, Conservation, "transfers have made {made}");
+    Ok(())
+}
+
+/// Returns how much more the accounts have in the end than they were opened with.
+fn settle_transfers(world: &mut World) -> Step<i64> {
     let mut sum = None;
     world.demand("every debt is settled, and every receipt forgotten", |world| {
         let ledger_of = |shard| {
@@ -72,9 +88,7 @@ fn demand_transfers_end(world: &mut World) -> Step {
             });
         sum.is_some()
     })?;
-    let is_excused = matches!(world.checker.expect, Expect::LostAnswersIn(_));
-    demand!(sum == Some(0) || is_excused, Conservation, "transfers have made {sum:?}");
-    Ok(())
+    Ok(sum.expect("that was demanded"))
 }
 
 /// The scrub must find and repair whatever corruption is left. Some runs then put that to the test.

@@ -239,7 +239,7 @@ impl Workload {
             Move::Conflict => {
                 self.recall_payment().map_or(authorize, |paid| Ask { amount: fresh.amount, ..paid })
             }
-            Move::Nonsense if self.rng.one_in(2) => Ask { kind: Kind(99), ..fresh },
+            Move::Nonsense if self.rng.one_in(2) => Ask { kind: Kind(125), ..fresh },
             Move::Nonsense => Ask { amount: self.rng.pick(&[0, u64::MAX]), ..authorize },
             Move::Open => {
                 let account = self.any_account(fresh.account);

@@ -288,8 +288,7 @@ impl World {
 
     pub(super) fn give_answers(&mut self, pid: Pid) -> Step {
         let (node, monotonic) = (pid.node, self.hosts[pid.node].clock.monotonic(self.now));
-        // During an upgrade it has only its replica's word, which lags the most.
-        let in_use = (!self.is_upgraded).then_some(types::Version::CURRENT);
+        let in_use = self.version_told_to(node);
         let (mut verdicts, mut numbers) = (Vec::new(), Vec::new());
         self.running(pid).core.poll_verdicts(|verdict, results| verdicts.push((verdict, results.to_vec())));
         for (verdict, results) in verdicts {

@@ -53,6 +53,12 @@ impl World {
         self.upgrade.installed = self.upgrade.installed | hosts;
     }
 
+    /// During an upgrade a node has only its replica's word, which lags the most. A router on its own hears first, before any shard.
+    pub(super) fn version_told_to(&self, process: NodeId) -> Option<Version> {
+        let has_heard = process.is_router() && self.upgrade.record.version_in_use == Version::CURRENT;
+        (!self.is_upgraded || has_heard).then_some(Version::CURRENT)
+    }
+
     /// Surveys every process for each step of the record, with no time between. Returns whether the new version is then in use.
     pub fn finalize(&mut self) -> bool {
         (0..4 * (self.grid().processes().len() + 1)).for_each(|_| self.survey_one());
