@@ -66,7 +66,7 @@ pub(crate) struct Courier {
 
 impl Courier {
     pub(crate) fn new(timing: Timing, route_limit: usize) -> Self {
-        let window = (route_limit / 8 / types::Request::TRANSFER_COST).clamp(1, 16_384);
+        let window = (route_limit / 8 / types::Request::TRANSFER_COST).clamp(1, 16_384) * types::trial!("WINDOW", 1) as usize;
         Self { timing, window, round: None, next_ticket: Ticket::FIRST_COURIERS, lost_verdicts: 0 }
     }
 
@@ -152,7 +152,7 @@ impl Round {
         let through = match is_first {
             true => checked,
             false if now < self.noted.1 => return,
-            false => std::mem::replace(&mut self.noted, (checked, now + timing.lingering_debt)).0,
+            false => std::mem::replace(&mut self.noted, (checked, now + timing.lingering_debt * types::trial!("LINGER", 1) as u32)).0,
         };
         let transfers = ledger.transfers();
         for Debt { transfer, currency, verdict } in transfers.debts(self.taken, through) {
@@ -176,7 +176,7 @@ impl Round {
             (bucket, asked) = (map.buckets_of(shard).expect("the map has named it").end, asked + 1);
         }
         let haste = transfers.stats().receipts / (RECEIPTS_FOR_A_QUESTION * asked.max(1));
-        self.next_ask = now + timing.ask_for_debts / haste.clamp(1, MOST_HASTE) as u32;
+        self.next_ask = now + timing.ask_for_debts / haste.clamp(1, types::trial!("HASTE", MOST_HASTE)) as u32;
     }
 }
 

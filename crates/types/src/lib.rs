@@ -86,3 +86,15 @@ pub use top_senders::{SenderKey, TopSenders};
 pub use transfer::{Debt, Errand, Settled, Transfer};
 pub use upgrade_state::UpgradeState;
 pub use version::{Admission, Version, VersionState, Versions, WrongRelease};
+
+/// A switch of this trial.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal, $default:expr) => {{
+        static IT: std::sync::LazyLock<u64> =
+            std::sync::LazyLock::new(|| std::env::var($name).map_or($default, |it| it.parse().unwrap()));
+        *IT
+    }};
+}
+/// How many answers were `in_transit`.
+pub static POLLS: std::sync::atomic::AtomicU64 = std::sync::atomic::AtomicU64::new(0);

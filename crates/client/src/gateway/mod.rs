@@ -460,7 +460,7 @@ impl<T> Gateway<T> {
         let mut standby = self.route.standby().filter(|&id| self.links[id].has_space());
         let is_busy = self.requests.queued() >= BUSY_BATCH && !self.links[active].period().is_zero();
         while self.links[active].has_space() {
-            let Some((id, tag, request)) = self.requests.next_attempt(active, standby) else {
+            let Some((id, tag, request)) = self.requests.next_attempt(now, active, standby) else {
                 self.send_at = is_busy.then(|| self.links[active].next_send_window(Moment(now.0 + 1)));
                 return;
             };

@@ -68,6 +68,7 @@ struct Live<T> {
     deadline: Moment,
     stage: Stage,
     last_rest_millis: u8,
+    sent_at: Moment,
     /// The link that last failed to settle it, once that has happened often.
     failed_on: Option<LinkId>,
     /// Whether an attempt was answered `unknown`, or lost with its connection.
@@ -160,6 +161,7 @@ impl<T> Requests<T> {
             deadline,
             stage: Stage::Queued,
             last_rest_millis: 0,
+            sent_at: Moment(0),
             failed_on: None,
             in_doubt: false,
             is_refused: false,
@@ -206,6 +208,7 @@ impl<T> Requests<T> {
     /// The next request to send, and on which of the two links. From here on it may land.
     pub fn next_attempt(
         &mut self,
+        now: Moment,
         active: LinkId,
         standby: Option<LinkId>,
     ) -> Option<(LinkId, Tag, Request<'_>)> {
@@ -215,6 +218,7 @@ impl<T> Requests<T> {
             place.is_in_queue = false;
             let Some(live) = place.live.as_mut().filter(|live| live.stage == Stage::Queued) else { continue };
             live.stage = Stage::Sent;
+            live.sent_at = now;
             let link = standby.filter(|_| live.failed_on == Some(active)).unwrap_or(active);
             // A node that is back from a silence still has the earlier attempt, and will answer that.
             if !place.sent_to.contains(link) {
@@ -258,7 +262,15 @@ impl<T> Requests<T> {
         } else if !is_worth_retrying {
             self.complete(tag, answer, Some(node));
         } else if live.stage == Stage::Sent {
-            live.last_rest_millis = (live.last_rest_millis * 2).clamp(FIRST_REST_MILLIS, LONGEST_REST_MILLIS);
+            let mut longest = LONGEST_REST_MILLIS;
+            let mut least = FIRST_REST_MILLIS;
+            if answer.outcome == Outcome::IN_TRANSIT {
+                types::POLLS.fetch_add(1, std::sync::atomic::Ordering::Relaxed);
+                longest = types::trial!("CAP", 64) as u8;
+                let scaled = ((now - live.sent_at).as_micros() as u64 * types::trial!("PROP", 0)).div_ceil(10_000);
+                least = scaled.clamp(types::trial!("FIRST", 4), longest.into()) as u8;
+            }
+            live.last_rest_millis = live.last_rest_millis.saturating_mul(2).clamp(least, longest);
             live.failed_on = (live.last_rest_millis >= REST_MILLIS_BEFORE_STANDBY).then_some(link);
             live.stage = Stage::RestingUntil(now + Duration::from_millis(live.last_rest_millis.into()));
             self.set_timer(tag);

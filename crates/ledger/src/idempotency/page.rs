@@ -117,7 +117,7 @@ impl<'a> PageReader<'a> {
     /// Passes over the next if it surely has another ID and is of a usual form, and returns whether it did.
     #[inline(always)]
     pub fn skip_other_than(&mut self, id: RequestId) -> bool {
-        !StoredResponse::may_have_id(self.rest(), id) && (self.skim_payment().is_some() || self.skim())
+        !StoredResponse::may_have_id(self.rest(), id) && (self.skim_payment().is_some() || (types::trial!("SKIM", 1) == 1 && self.skim()))
     }
 
     #[inline(always)]

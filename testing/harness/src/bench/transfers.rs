@@ -103,6 +103,8 @@ pub fn run(args: &Args, binary: &Path) -> Result<Report> {
     let (cluster, length) = (harness.cluster(), Duration::from_secs(args.seconds.get().into()));
     traffic.open(cluster)?;
     let load = traffic.send(cluster, WARMING + length, &AtomicBool::new(false))?;
+    let oks = load.iter().filter(|it| it.outcome == check::Outcome::OK).count();
+    println!("polls {:.2}", types::POLLS.load(Ordering::Relaxed) as f64 / oks as f64);
     let verdict = traffic.check(cluster, &load)?;
 
     let first_due = load.iter().map(|it| it.at_ns).min().unwrap_or_default() + WARMING.as_nanos() as u64;
