@@ -12,4 +12,4 @@ Severity: stall. Status: fixed. Date: 2027-01-09.
 
 **Tests.** The scenario `rule-5-voters-deny-their-own-correction` is expected to fail.
 
-**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). Voters deny nothing. The scenario `rule-5-voters-deny-their-own-correction` holds. A cluster keeps the old behaviour until its upgrade is finalized.
+**Fixed at the root.** Since version 17, [slots no longer tell the date](../decisions/slots-and-the-calendar.md). Voters deny nothing. The scenario `rule-5-voters-deny-their-own-correction` holds. A cluster keeps the old behaviour until its upgrade is finalized, and a shard [until its first entry after that](finalized-shard-restarts-before-its-first-entry.md).
