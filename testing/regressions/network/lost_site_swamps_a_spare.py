@@ -6,6 +6,7 @@ Expected: nothing is refused or unknown, and from a second after the loss p99 is
 It needs about twelve idle cores. SHARDS and RATE in the environment change those numbers.
 """
 
+import contextlib
 import json
 import os
 import re
@@ -34,7 +35,8 @@ c = Sites(
     touch_id_memory="false",
 ).up(0)
 for thread in os.listdir(f"/proc/{c.procs['spare0'].pid}/task"):
-    os.sched_setaffinity(int(thread), {max(os.sched_getaffinity(0))})
+    with contextlib.suppress(ProcessLookupError):  # The thread has ended since it was listed.
+        os.sched_setaffinity(int(thread), {max(os.sched_getaffinity(0))})
 
 
 def datagrams_of_spare():

@@ -654,6 +654,7 @@ class Running(lib.Cluster):
         s.bin, s.file, s.dir, s.text, s.procs, s.env = BINARY, file, os.path.dirname(file), open(file).read(), {}, {}
         s.id = int(re.search(r'^id = "(\w+)"', s.text, re.M)[1], 16)
         s.nodes, s.spares = (re.findall(rf'^\[{table}\.(\w+)\]', s.text, re.M) for table in ('nodes', 'spares'))
+        s.voters = ['arbiter']
     def __enter__(s):
         for n in ['arbiter', *s.nodes, *s.spares]: s.start(n)
         return s

@@ -63,7 +63,7 @@ pub struct Timekeeper {
     woke_at: Option<Moment>,
     /// Until it knows how far they have come since.
     waking: Option<Waking>,
-    /// When its last long pause ended, by the monotonic clock. Earlier readings would be carried across a jump.
+    /// When its last long pause ended, or it guessed after one, by the monotonic clock. Earlier readings would be carried across a jump.
     resumed_at: Moment,
     /// Since when the slot clock has run with no jump or pause, by the monotonic clock.
     unbroken_since: Moment,
@@ -423,7 +423,8 @@ impl Timekeeper {
             Verdict::Wait => {}
             Verdict::Jump(guess) => {
                 self.slot_clock.reach(now, guess);
-                self.woke_at = Some(hearing.cx.awake);
+                // A reading that had waited in the socket would draw the clock back.
+                (self.woke_at, self.resumed_at) = (Some(hearing.cx.awake), now);
             }
             Verdict::GoOn => self.waking = None,
         }
