@@ -11,8 +11,9 @@ No money is wrong, and each shard's own order holds. Release 0.4 holds, as its s
 - `crash_after` has been raised above 250 ms, and the pause is shorter than that. A member does not listen after such a pause. Until it next hears shard 0, it is behind even if that still runs.
 
 **It also happens with the voters in reach.** [The check before the release](../runs/check-before-release-0.5.md#a-paused-shard-still-breaks-the-order) saw that on real processes, at the default timing. It took half of the rounds once a reply of shard 0 from before its cold start could wait in the paused shard's socket.
-By reading, the waker does jump to its guess. But that reply counts as heard after the waking, so `SlotClock::steer` takes the clock back to it while the member still listens. Dropping what was heard before the jump might mend that, and was not tried.
-One round, whose replicas woke 35 ms apart, was too quick for any jump. So there may be a second way.
+The waker did jump to its guess. But that reply counted as heard after the waking, so `SlotClock::steer` took the clock back to it while the member still listened. A member now drops what it heard before the jump.
+In runs side by side, that took the bad rounds from 9 of 12 to none, and none of 12 was bad with a `crash_after` of 200. No test in CI guards it.
+**With the replicas woken 35 ms apart, it went from 9 of 12 to 1.** So there is a second way, which we have not traced. One such round was too quick for any jump.
 
 By reading, the same holds if the machines were suspended, so that their monotonic clocks show no pause, or if the shard was paused before it had learned that an upgrade from 0.4 was finalized. We have tried neither.
 
