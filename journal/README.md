@@ -231,6 +231,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [check-of-history](runs/check-of-history.md) | An independent test of lists, names and searches by ID, and a second reading of cuts to the manual and of changed tests |
 | [check-of-the-mark-and-standbys](runs/check-of-the-mark-and-standbys.md) | An independent test of the voters' mark, of many spares and of a starved replica |
 | [check-before-release-0.5](runs/check-before-release-0.5.md) | The last independent check before release 0.5 |
+| [campaigns-before-release-0.5](runs/campaigns-before-release-0.5.md) | Fresh seeds, the models and the skipped scripts before release 0.5 |
 
 ## Old words and paths
 
