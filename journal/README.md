@@ -214,6 +214,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [joiners-ledger](decisions/joiners-ledger.md) | What limits a large rejoin, once the joiner has a disk of its own? |
 | [rejoin-and-overload-traced](runs/rejoin-and-overload-traced.md) | Why is a large rejoin slow, and what follows an overload? |
 | [peak-of-release-0-5](runs/peak-of-release-0-5.md) | Does release 0.5 hold the peak for ten minutes? |
+| [interfaces-and-peers-0-5](runs/interfaces-and-peers-0-5.md) | How fast are the interfaces of release 0.5, and how do the peers compare? |
 | [where-the-time-goes-on-one-machine](runs/where-the-time-goes-on-one-machine.md) | Where does the time go at full size, on one machine? |
 | [where-the-time-goes](runs/where-the-time-goes.md) | Where does the time go at full size, on separate machines? |
 | [billion-accounts-again](runs/billion-accounts-again.md) | Does a billion-account cluster now get through an upgrade, a doubling and the loss of a site? |

@@ -50,5 +50,7 @@ These are test builds on 32 busy cores, with 100 million changes in 100 runs, in
 
 With ten runs the first step gained little, and a profile showed mostly the waking of threads. That led to the second. An ID alone took 0.4 ms, and 5.7 at p99.
 
+**The aim is not measured on 300 million.** One try with a release build was stopped after about eight minutes, before it had written the archive. It shared a busy host with three builds.
+
 A busy account's rows are now read from the newest page backward, in doubling steps. Before, a page of 100 decoded the keys of a whole group of 131,072 rows. That was not timed.
 A run that has the account costs a bucket one more round trip than before.

@@ -2,8 +2,9 @@
 
 **Answer.** Not in these runs. On a busy host, 8 of 60 spans of 10 s kept p99 under 10 ms in one run, and none in another, from which the host took 1,450 s.
 In turn with 0.4 it had the lower p50 and p99 in every round. **The targets for p99, p50 and cores were all missed.** Measured on 2027-01-10.
+Later, [a third run](#ten-minutes-a-third-time) held 42 spans, and [short ones](#in-turn-with-the-build-before) showed that the release is no slower than the build before it.
 
-All runs were of a7da0eae, on one virtual AMD EPYC with 32 cores, in the order of [final.sh](../data/checkpoint-pace/final.sh). The settings were the defaults, and the seeds fresh. No check found a wrong answer.
+But for the last two sections, all runs were of a7da0eae, on one virtual AMD EPYC with 32 cores, in the order of [final.sh](../data/checkpoint-pace/final.sh). The settings were the defaults, and the seeds fresh. No check found a wrong answer.
 
 ## Ten minutes with 80 million accounts
 
@@ -50,3 +51,31 @@ These had 20 million accounts for 10 s, and checked the answers of 3% of them. E
 One shard was the best in every round here, and lost the least time to the host. It keeps fewer cores busy and makes half as many syncs. If hosts are usually this busy, it may be the better default.
 
 The archiver took 4.1 to 4.2 cores and under 2 GB, and was at most 2.1 s behind. Beside it the load tool sent 7 to 8.5 ms late at p99, against 1.6 to 3.4 without it, so the machine was short of cores.
+
+## In turn with the build before
+
+To tell the host from the code, bcd526af took turns with ffc15ef6, which precedes the slower pace, on another host. The runs and the cells are as in the last table. None had a refusal, an eviction or a wrong answer.
+
+| | Round 1 | Round 2 | Round 3 | Round 4 |
+| --- | --- | --- | --- | --- |
+| ffc15ef6 | 5.3, 9.1; 9.9; 0.1 | 5.7, 12.1; 10.4; 0.6 | 5.3, 9.1; 9.6; 0.1 | 5.5, 9.9; 10.1; 0.2 |
+| **bcd526af** | 5.5, 9.7; 9.4; 0.2 | 5.3, 9.0; 9.1; 0.1 | 5.4, 9.0; 9.3; 0.2 | 5.9, 10.2; 10.1; 1.5 |
+
+**The release is not slower.** Its latency is the same within the noise, and its median is 9.4 cores against 10.0. So the 11 cores above were the host's.
+
+## Ten minutes a third time
+
+This was bcd526af with 80 million accounts, on a fresh machine whose host was busy for the first 210 s. Nothing was refused, and 87 million answers were checked.
+
+| | p50 in ms | p99 | p99.9 | Spans under 10 ms | Worst span | Servers' cores | Stolen |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| The floor | 4.1 | 6.6 | 7.4 | | | 5.3 | 1.2 s |
+| **The third run** | 5.6 | 19.0 | 28.8 | 42, and one at 10.0 | 33.2 | 9.6 | 130 s |
+
+    18.0s 15.3s 9.8s 11.1 14.6 33.2c 33.2c 9.0 10.6s 11.7s 16.3s 18.9s 19.7s 22.2sc 12.1sc 10.6s 10.2s 9.6s 9.6s 9.7sc
+    10.8sc 9.0 8.9 8.9 9.0 8.7 10.0c 8.6c 8.4 8.4 9.0 8.5 8.8 10.2c 9.3c 8.3c 8.2 8.4 8.2 8.3
+    8.7 8.8c 8.2c 8.1 8.2 8.2 8.3 8.4 9.0c 8.4c 8.5c 8.4 8.4 8.5 8.5 8.5c 8.7c 8.1c 8.1 8.1
+
+Twelve of the 17 misses had stolen time. **Four others came in a row around the first checkpoint,** so a quiet host would probably not have held all 60 either. After the host fell quiet, 37 of 39 spans held, and the other two had a checkpoint.
+
+No epoch changed in the ten minutes. One did before them, 34 s after the cluster started: a replica had "no frames from" the other, which was back 0.16 s later. We do not know what held that one up.

@@ -209,4 +209,4 @@ In `peers.csv` and the plot, these rows replace the earlier ones from 500,000 to
 ## Before release 0.5
 
 Neither database ran any more. A renaming had put a space into the name of a PostgreSQL table, and both refused an opening, in which the router now names its author. CI only compiles this folder, so a trial at 1,000 a second found both.
-[interfaces.py](../data/interfaces/interfaces.py) times HTTP, ISO 8583, Python, `import`, `clear`, the feed and the archive in the checkout of either release.
+[interfaces.py](../data/interfaces/interfaces.py) times HTTP, ISO 8583, Python, `import`, `clear`, the feed and the archive in the checkout of either release. [The results of both](interfaces-and-peers-0-5.md) lack Raft, which needed more open files than the machine allowed.
