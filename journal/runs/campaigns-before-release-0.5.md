@@ -28,7 +28,7 @@ In the first seed, ledger time seems to have stood still within a batch and then
 ## The models
 
 The model of purchases found nothing wrong. The protocol's suite was stopped after half an hour on six threads, when 28 searches had ended with no broken promise. They cover Rules 5, 13, 14 and 16 to 19, and the first of Rule 4.
-The searches of the voters, upgrades and splits, and the random walks, were not reached.
+Random walks of Rules 16 to 19 held too. The searches of the voters, upgrades and splits were not reached.
 
 ## The scripts that CI skips
 
