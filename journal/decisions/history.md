@@ -50,7 +50,8 @@ These are test builds on 32 busy cores, with 100 million changes in 100 runs, in
 
 With ten runs the first step gained little, and a profile showed mostly the waking of threads. That led to the second. An ID alone took 0.4 ms, and 5.7 at p99.
 
-**The aim is not measured on 300 million.** One try with a release build was stopped after about eight minutes, before it had written the archive. It shared a busy host with three builds.
+**On 300 million changes a page took 6.1 ms, and 7.8 at p99.** The slowest of 2,000 took 14.3. An ID alone took 0.6 ms, and 1.6 at p99. That is one run of a release build on 32 cores of its own, from which 223 s were stolen. Writing the archive took 433 s.
+The archive was in memory and had 300 runs, of which a page reads 256. The figures leave out HTTP and the shard's confirmation, and no disk or bucket was timed. An earlier try shared its host with three builds, and was stopped before it had written the archive.
 
 A busy account's rows are now read from the newest page backward, in doubling steps. Before, a page of 100 decoded the keys of a whole group of 131,072 rows. That was not timed.
 A run that has the account costs a bucket one more round trip than before.
