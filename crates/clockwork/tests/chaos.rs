@@ -17,7 +17,7 @@ const CORES_PER_TEST: usize = 4;
 fn main() -> ExitCode {
     let named = Scenario::all().filter(|scenario| scenario.name != Scenario::RANDOM.name);
     // `cargo xtask test` builds it.
-    let previous = std::env::var_os("CLOCKWORK_0_4").map(PathBuf::from);
+    let previous = std::env::var_os("CLOCKWORK_0_5").map(PathBuf::from);
     let named = named.map(|it| test(it.name.into(), it, 1, previous.clone().filter(|_| it.upgrades())));
     let random =
         RANDOM_SEEDS.iter().map(|&seed| test(format!("random_{seed}"), &Scenario::RANDOM, seed, None));

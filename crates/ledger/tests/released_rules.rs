@@ -12,6 +12,7 @@ const RELEASE_0_3: [&str; 2] = [
     include_str!("../../../testing/released-rules/release-0.3-rules-8.txt"),
 ];
 const RELEASE_0_4: &str = include_str!("../../../testing/released-rules/release-0.4-rules-9.txt");
+const RELEASE_0_5: &str = include_str!("../../../testing/released-rules/release-0.5-rules-10.txt");
 
 fn expect_results(rules: RulesVersion, results: &str) {
     let mut ledgers = replay::Ledgers::new(rules);
@@ -35,6 +36,11 @@ fn rules_8_decide_as_in_release_0_3() {
 #[test]
 fn rules_9_decide_as_in_release_0_4() {
     expect_results(RulesVersion::CHECKED, RELEASE_0_4);
+}
+
+#[test]
+fn rules_10_decide_as_in_release_0_5() {
+    expect_results(RulesVersion::RELEASE_0_5, RELEASE_0_5);
 }
 
 #[test]

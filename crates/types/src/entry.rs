@@ -132,8 +132,10 @@ impl RulesVersion {
     pub const CHECKED: Self = Self(9);
     /// The first after those of release 0.4.
     pub const RELEASE_0_5: Self = Self(10);
+    /// The first after those of release 0.5.
+    pub const RELEASE_0_6: Self = Self(11);
     /// The newest that this program knows, and that of a new cluster.
-    pub const CURRENT: Self = Self::RELEASE_0_5;
+    pub const CURRENT: Self = Self::RELEASE_0_6;
 
     /// Whether this program can decide an entry by these rules.
     pub fn is_known(self) -> bool {

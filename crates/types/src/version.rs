@@ -24,9 +24,9 @@ pub struct Version(pub u16);
 
 impl Version {
     /// This release's own, with which a new cluster begins.
-    pub const CURRENT: Self = Self::RELEASE_0_5;
+    pub const CURRENT: Self = Self::RELEASE_0_6;
     /// The previous release's.
-    pub const PREVIOUS: Self = Self::CHECKED;
+    pub const PREVIOUS: Self = Self::RELEASE_0_5;
     /// The oldest under which this release serves. Logs and configurations of earlier versions are only read.
     pub const OLDEST: Self = Self::PREVIOUS;
     /// The first that had this number. Earlier folders have another layout, which only the crate `legacy` reads.
@@ -37,6 +37,8 @@ impl Version {
     pub const CHECKED: Self = Self(16);
     /// The first whose entries are decided by [`RulesVersion::RELEASE_0_5`].
     pub const RELEASE_0_5: Self = Self(17);
+    /// The first whose entries are decided by [`RulesVersion::RELEASE_0_6`].
+    pub const RELEASE_0_6: Self = Self(18);
 
     /// The version in use once a stopped cluster that had this one is migrated. No earlier release speaks it, so none can serve
     /// beside the migrated processes.
@@ -50,7 +52,8 @@ impl Version {
             _ if self < Self::SPLITS => RulesVersion::FIRST,
             _ if self < Self::CHECKED => RulesVersion::SPLITS,
             _ if self < Self::RELEASE_0_5 => RulesVersion::CHECKED,
-            _ => RulesVersion::RELEASE_0_5,
+            _ if self < Self::RELEASE_0_6 => RulesVersion::RELEASE_0_5,
+            _ => RulesVersion::RELEASE_0_6,
         }
     }
 }
@@ -81,7 +84,7 @@ impl Versions {
     /// This release's.
     pub const CURRENT: Self = Self { oldest: Version::OLDEST, newest: Version::CURRENT };
     /// The previous release's.
-    pub const PREVIOUS: Self = Self { oldest: Version::FIRST, newest: Version::PREVIOUS };
+    pub const PREVIOUS: Self = Self { oldest: Version::CHECKED, newest: Version::PREVIOUS };
 
     /// The name of this program's release, such as `0.2.0`.
     pub fn release() -> &'static str {
@@ -125,7 +128,7 @@ pub enum WrongRelease {
     )]
     TooOld { speaks: Versions, in_use: Version },
     #[error(
-        "the cluster uses version {in_use}, but this program speaks only {speaks}; first put release 0.4 on every host and \
+        "the cluster uses version {in_use}, but this program speaks only {speaks}; first put release 0.5 on every host and \
          run its `clockwork upgrade --finalize`, or else stop the whole cluster and run `clockwork migrate`"
     )]
     TooNew { speaks: Versions, in_use: Version },

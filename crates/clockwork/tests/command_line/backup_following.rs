@@ -438,7 +438,7 @@ fn the_logs_name_whoever_takes_a_backup_reads_the_feed_or_changes_a_record() {
 
 #[test]
 fn a_follower_goes_on_through_an_upgrade_from_the_last_release() {
-    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
+    let previous = env::var_os("CLOCKWORK_0_5").expect("`cargo xtask test` builds the previous release");
     let layout = Layout::small(PAIR).with_voters(3);
     let mut harness =
         Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();

@@ -99,7 +99,7 @@ fn the_process_of_a_removed_replica_set_ends() {
 
 #[test]
 fn nodes_share_a_process_only_once_the_upgrade_is_finalized() {
-    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
+    let previous = env::var_os("CLOCKWORK_0_5").expect("`cargo xtask test` builds the previous release");
     let layout = patient(Grid::new(2, 2)).with_voters(3);
     let harness = Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
     let mut processes = start(&harness, &["r1s0", "r1s1", "r0s0", "r0s1"]);

@@ -328,7 +328,7 @@ fn a_gap_that_hides_a_split_is_a_gap_in_the_child_too_and_the_child_is_archived_
 
 #[test]
 fn the_last_releases_bookmarks_and_archive_go_on_after_a_split_and_its_readers_stop() {
-    let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
+    let previous = env::var_os("CLOCKWORK_0_5").expect("`cargo xtask test` builds the previous release");
     let layout = layout(1).with_voters(3);
     let mut harness =
         Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();

@@ -22,7 +22,7 @@ struct Upgraded {
 impl Upgraded {
     fn new() -> Self {
         let layout = Layout::small(PAIR).with_voters(3).set("crash_after", 700).set("hung_after", 10_000);
-        let previous = env::var_os("CLOCKWORK_0_4").expect("`cargo xtask test` builds the previous release");
+        let previous = env::var_os("CLOCKWORK_0_5").expect("`cargo xtask test` builds the previous release");
         let mut harness =
             Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
         harness.heal().and_then(|()| harness.wait_until_all_serve()).unwrap();
