@@ -11,13 +11,14 @@ use std::fs::{self, File, Metadata, Permissions};
 use std::io::{self, ErrorKind, Write};
 use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, PermissionsExt, fchown};
-use std::path::PathBuf;
-use std::sync::{Arc, Mutex, OnceLock};
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustix::fs::{
-    AtFlags, CWD, Mode, OFlags, RenameFlags, getxattr, linkat, openat, renameat, renameat_with, unlinkat,
+    Advice, AtFlags, CWD, Mode, OFlags, RenameFlags, fadvise, getxattr, linkat, openat, renameat,
+    renameat_with, unlinkat,
 };
 use rustix::io::Errno;
 use tempfile::{Builder, NamedTempFile};
@@ -33,6 +34,8 @@ const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
 const SYNC_EVERY_BYTES: usize = 4 << 20;
 /// A long read goes in steps of this size, so that it can be told from one that hangs.
 const READ_BYTES: usize = 1 << 20;
+/// So many files of each folder are tried, to tell a bad sector from a disk that has failed.
+const WITNESSES: usize = 4;
 /// The mode of a folder.
 const PRIVATE: u32 = 0o700;
 /// The parts of a mode that let the group read a file, and list and enter a folder. With an access list they bound all that it names.
@@ -47,7 +50,7 @@ const WITHIN: OFlags = OFlags::NOFOLLOW.union(OFlags::NONBLOCK).union(OFlags::CL
 pub struct Folder {
     pub path: PathBuf,
     /// The device and inode of the folder that a writer began in.
-    pinned: Arc<OnceLock<(u64, u64)>>,
+    pinned: Arc<Mutex<Option<(u64, u64)>>>,
     /// The same of each folder within it whose name this process has synced.
     synced: Arc<Mutex<HashSet<(u64, u64)>>>,
 }
@@ -68,7 +71,7 @@ impl Folder {
 
     pub fn begin_writing(&self) -> io::Result<()> {
         durable::create_folder(&self.path, PRIVATE)?;
-        _ = self.pinned.set(identity(&self.path.metadata()?));
+        self.pinned.lock().unwrap().get_or_insert(identity(&self.path.metadata()?));
         for entry in fs::read_dir(&self.path)? {
             begin_step(SMALL_STEP);
             let entry = entry?;
@@ -78,6 +81,33 @@ impl Folder {
             }
         }
         Ok(())
+    }
+
+    pub fn has_moved(&self) -> io::Result<bool> {
+        let Some(pinned) = *self.pinned.lock().unwrap() else { return Ok(false) };
+        Ok(if_found(self.path.metadata())?.as_ref().map(identity) != Some(pinned))
+    }
+
+    pub fn settle(&self) -> io::Result<()> {
+        self.synced.lock().unwrap().clear();
+        *self.pinned.lock().unwrap() = Some(identity(&self.path.metadata()?));
+        Ok(())
+    }
+
+    /// Whether the disk gives the beginning of some other file, in the folder of `name` or above it. It asks past the page cache.
+    pub fn reads_other_than(&self, name: &str) -> bool {
+        let folders = Path::new(name).ancestors().skip(1);
+        let others = folders.flat_map(|folder| {
+            let entries = fs::read_dir(self.path.join(folder)).into_iter().flatten().flatten();
+            let files = entries.filter(|it| it.file_type().is_ok_and(|it| it.is_file()));
+            files.take(WITNESSES).map(move |it| folder.join(it.file_name()))
+        });
+        others.filter(|other| other != Path::new(name)).any(|other| {
+            self.open(&other.to_string_lossy()).is_ok_and(|file| {
+                _ = fadvise(&file, 0, None, Advice::DontNeed);
+                file.read_exact_at(&mut [0], 0).is_ok()
+            })
+        })
     }
 
     pub fn write(&self, name: &str, bytes: &[u8]) -> io::Result<()> {
@@ -223,15 +253,12 @@ impl Folder {
 
     /// The same, after making the folders that are missing.
     fn make_way_to<'a>(&self, name: &'a str) -> io::Result<(File, &'a str)> {
-        match self.pinned.get() {
-            None => durable::create_folder(&self.path, PRIVATE)?,
-            // What it wrote before is elsewhere by now, so neither part would be whole.
-            Some(&pinned) if if_found(self.path.metadata())?.as_ref().map(identity) != Some(pinned) => {
-                return Err(io::Error::other(
-                    "it was moved, removed or unmounted while it was being written",
-                ));
-            }
-            Some(_) => {}
+        if self.pinned.lock().unwrap().is_none() {
+            durable::create_folder(&self.path, PRIVATE)?;
+        }
+        // What it wrote before is elsewhere by now, so neither part would be whole.
+        if self.has_moved()? {
+            return Err(io::Error::other("it was moved, removed or unmounted while it was being written"));
         }
         self.descend(name, |folder, part| self.enter_durably(folder, part))
     }
@@ -248,6 +275,11 @@ impl Folder {
         let leaf = parts.next_back().expect("a text has a last part");
         Ok((parts.try_fold(File::open(&self.path)?, |folder, part| enter(&folder, part))?, leaf))
     }
+}
+
+/// Whether a read has failed in the disk, or at a checksum of its file system.
+pub fn is_of_the_medium(error: &io::Error) -> bool {
+    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG | Errno::UCLEAN))
 }
 
 fn open_in(folder: &File, name: &str) -> io::Result<File> {

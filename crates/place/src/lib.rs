@@ -5,6 +5,7 @@ mod bucket;
 mod calls;
 mod faults;
 mod folder;
+mod second_try;
 mod transport;
 
 use std::collections::BTreeSet;
@@ -12,7 +13,7 @@ use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
-use std::{fmt, io};
+use std::{fmt, io, thread};
 
 use bytes::Bytes;
 
@@ -20,8 +21,11 @@ use bucket::Bucket;
 use calls::{Calls, Progress, SMALL_STEP};
 pub use faults::Faults;
 use folder::Folder;
+use second_try::SecondTries;
 
 const CLAIM: &str = "claim";
+/// A read that the disk fails is made again after each of these.
+const PAUSES_AFTER_A_BAD_READ: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 
 /// Why a place could not be used.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +36,16 @@ pub enum PlaceError {
     /// A file of a folder could not be used.
     #[error("cannot use {0}: {1}")]
     Folder(PathBuf, io::Error),
+    /// The disk keeps failing one file, and reads others. So this is damage like a wrong bit, and no outage.
+    #[error("cannot read {name} in {folder}, although other files there can be read: {cause}")]
+    Unreadable {
+        /// The place.
+        folder: PathBuf,
+        /// The file's name within it.
+        name: String,
+        /// What the disk said.
+        cause: io::Error,
+    },
     /// A call to S3 failed, even after its retries.
     #[error(
         "cannot {action} {place}: {cause}; check the bucket, AWS_ENDPOINT and AWS_REGION, and that the keys may do that"
@@ -52,6 +66,19 @@ pub enum PlaceError {
     /// It is for one writer at a time.
     #[error("another process writes to {0}; stop one of the two")]
     Contended(String),
+}
+
+impl PlaceError {
+    /// The name of the file, if the trouble is damage to that alone.
+    pub fn unreadable_file(&self) -> Option<&str> {
+        if let Self::Unreadable { name, .. } = self { Some(name) } else { None }
+    }
+
+    /// Whether a folder's disk has no room.
+    pub fn is_full(&self) -> bool {
+        use io::ErrorKind::{QuotaExceeded, StorageFull};
+        matches!(self, Self::Folder(_, error) if matches!(error.kind(), StorageFull | QuotaExceeded))
+    }
 }
 
 type Result<T, E = PlaceError> = std::result::Result<T, E>;
@@ -85,6 +112,7 @@ pub struct Place {
     name: String,
     kind: Kind,
     calls: Arc<Calls>,
+    second_tries: Option<Arc<SecondTries>>,
     faults: Option<Arc<dyn Faults>>,
 }
 
@@ -115,7 +143,22 @@ impl Place {
             }
             _ => return Err(PlaceError::UnknownScheme(name.into())),
         };
-        Ok(Self { name: name.into(), kind, calls: Arc::default(), faults: None })
+        Ok(Self::of(name, kind))
+    }
+
+    /// A bucket in this process's memory, for a test.
+    pub fn in_memory() -> Self {
+        Self::of("memory", Kind::Bucket(Arc::new(Bucket::in_memory())))
+    }
+
+    fn of(name: &str, kind: Kind) -> Self {
+        Self { name: name.into(), kind, calls: Arc::default(), second_tries: None, faults: None }
+    }
+
+    /// The same place, for a caller that cannot wait for a call which hangs. A bucket gets a slow call again, beside the first.
+    #[must_use]
+    pub fn with_second_tries(self) -> Self {
+        Self { second_tries: Some(Arc::default()), ..self }
     }
 
     /// The same place, for a test that has its calls fail.
@@ -156,6 +199,16 @@ impl Place {
         self.either("use", 0, Folder::begin_writing, async |_| Ok(()))
     }
 
+    /// Whether its path leads to another folder than the one that this writer began in, or to none.
+    pub fn has_moved(&self) -> Result<bool> {
+        self.either("use", 0, Folder::has_moved, async |_| Ok(false))
+    }
+
+    /// Lets writes go on where its path leads now. The caller has recognized its files there, as after a disk was mounted again.
+    pub fn settle_again(&self) -> Result<()> {
+        self.either("use", 0, Folder::settle, async |_| Ok(()))
+    }
+
     /// Fails unless [`create`](Self::create) leaves a taken name alone, which some stores do not. It tries that on a file of its own under `prefix`.
     pub fn expect_conditional_writes(&self, prefix: &str) -> Result<()> {
         let name = probe_under(prefix);
@@ -194,6 +247,9 @@ impl Place {
 
     /// Makes or replaces a file, durably.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<()> {
+        if let Some(reply) = self.intercepted(name, Some(bytes)) {
+            return reply;
+        }
         self.either(
             "write to",
             bytes.len() as u64,
@@ -211,19 +267,19 @@ impl Place {
     ///
     /// It asks for no range, since some servers refuse one that is longer than the file.
     pub fn read_within(&self, name: &str, most: u64) -> Result<Option<Result<Bytes, TooLong>>> {
-        self.either(
-            "read from",
-            0,
+        let mut found = self.reading(
+            name,
             |folder| folder.read_within(name, most),
             async |bucket| bucket.read_within(name, most).await,
-        )
+        )?;
+        self.faults.iter().for_each(|faults| faults.misread(name, &mut found));
+        Ok(found)
     }
 
     /// The last `length` bytes of a file, or else all of it. `None` if there is no such file.
     pub fn read_tail(&self, name: &str, length: Option<u64>) -> Result<Option<Tail>> {
-        self.either(
-            "read from",
-            0,
+        self.reading(
+            name,
             |folder| folder.read_tail(name, length),
             async |bucket| bucket.read_tail(name, length).await,
         )
@@ -236,9 +292,8 @@ impl Place {
         version: &Version,
         ranges: &[Range<u64>],
     ) -> Result<Option<Vec<Bytes>>> {
-        self.either(
-            "read from",
-            0,
+        self.reading(
+            name,
             |folder| folder.read_ranges(name, version, ranges),
             async |bucket| bucket.read_ranges(name, version, ranges).await,
         )
@@ -270,6 +325,9 @@ impl Place {
 
     /// Removes a file, if there is one.
     pub fn remove(&self, name: &str) -> Result<()> {
+        if let Some(reply) = self.intercepted(name, None) {
+            return reply;
+        }
         self.either("delete from", 0, |folder| folder.remove(name), async |bucket| bucket.remove(name).await)
     }
 
@@ -294,6 +352,38 @@ impl Place {
         self.remove(&name)
     }
 
+    fn intercepted(&self, name: &str, bytes: Option<&Bytes>) -> Option<Result<()>> {
+        let reply = self.faults.as_ref()?.intercept(name, bytes)?;
+        Some(reply.map_err(|error| PlaceError::Folder(name.into(), error)))
+    }
+
+    /// Reads the file `name`. This alone tells damage from an outage.
+    fn reading<T: Send>(
+        &self,
+        name: &str,
+        in_folder: impl Fn(&Folder) -> io::Result<T>,
+        in_bucket: impl AsyncFn(&Bucket) -> object_store::Result<T> + Send,
+    ) -> Result<T> {
+        let in_folder = |folder: &Folder| {
+            for pause in PAUSES_AFTER_A_BAD_READ {
+                match in_folder(folder) {
+                    Err(error) if folder::is_of_the_medium(&error) => thread::sleep(pause),
+                    read => return read,
+                }
+            }
+            in_folder(folder)
+        };
+        self.either("read from", 0, in_folder, in_bucket).map_err(|error| match (error, &self.kind) {
+            (PlaceError::Folder(path, cause), Kind::Folder(folder)) => {
+                match folder::is_of_the_medium(&cause) && folder.reads_other_than(name) {
+                    true => PlaceError::Unreadable { folder: path, name: name.into(), cause },
+                    false => PlaceError::Folder(path.join(name.trim_start_matches('/')), cause),
+                }
+            }
+            (other, _) => other,
+        })
+    }
+
     fn either<T: Send>(
         &self,
         action: &'static str,
@@ -312,7 +402,9 @@ impl Place {
                 in_folder(folder).map_err(|error| PlaceError::Folder(folder.path.clone(), error))
             }
             Kind::Bucket(bucket) => {
-                bucket.persist(in_bucket).map_err(|error| bucket::failed(&self.name, action)(error.into()))
+                let second_tries = self.second_tries.as_deref().map(|it| (it, written));
+                let done = bucket.persist(in_bucket, second_tries);
+                done.map_err(|error| bucket::failed(&self.name, action)(error.into()))
             }
         });
         self.calls.end(call, if done.is_ok() { written } else { 0 }, Instant::now());

@@ -5,7 +5,7 @@
 //!
 //! S3 may also send an error with status 200, and the library reads any XML as a listing without files.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures_util::stream;
@@ -29,8 +29,17 @@ const FIRST_TIME_FOR_A_MIB: Duration = Duration::from_secs(120);
 /// An upload may be this many times slower than the last large one.
 const LEEWAY: f64 = 8.0;
 
-#[derive(Debug)]
-pub struct Connector;
+#[derive(Clone, Debug, Default)]
+pub struct Connector {
+    /// Where a refusal has said that the bucket is.
+    region: Arc<Mutex<Option<String>>>,
+}
+
+impl Connector {
+    pub fn take_region(&self) -> Option<String> {
+        self.region.lock().unwrap().take()
+    }
+}
 
 impl HttpConnector for Connector {
     fn connect(&self, options: &ClientOptions) -> object_store::Result<HttpClient> {
@@ -40,7 +49,8 @@ impl HttpConnector for Connector {
         if options.get_config_value(&key) == ClientOptions::new().get_config_value(&key) {
             options = options.with_connect_timeout(TIME_TO_CONNECT);
         }
-        Ok(HttpClient::new(Transport::over(ReqwestConnector::default().connect(&options)?)))
+        let http = ReqwestConnector::default().connect(&options)?;
+        Ok(HttpClient::new(Transport { region: self.region.clone(), ..Transport::over(http) }))
     }
 }
 
@@ -48,11 +58,12 @@ impl HttpConnector for Connector {
 struct Transport {
     http: HttpClient,
     time_for_a_mib: Mutex<Duration>,
+    region: Arc<Mutex<Option<String>>>,
 }
 
 impl Transport {
     fn over(http: HttpClient) -> Self {
-        Self { http, time_for_a_mib: Mutex::new(FIRST_TIME_FOR_A_MIB) }
+        Self { http, time_for_a_mib: Mutex::new(FIRST_TIME_FOR_A_MIB), region: Arc::default() }
     }
 
     async fn send(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
@@ -83,6 +94,11 @@ impl HttpService for Transport {
         let body = without_silence(body, head.status.is_success());
         if head.status.is_success() {
             begin_step(SMALL_STEP);
+        } else if let Some(region) = head.headers.get("x-amz-bucket-region").and_then(|it| it.to_str().ok())
+            // It becomes a part of a host's name.
+            && region.bytes().all(|it| it.is_ascii_alphanumeric() || it == b'-')
+        {
+            *self.region.lock().unwrap() = Some(region.into());
         }
         if !is_listing || !head.status.is_success() {
             return Ok(HttpResponse::from_parts(head, body));
