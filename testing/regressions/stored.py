@@ -23,6 +23,7 @@ RELEASES = {
     "0.1": ("CLOCKWORK_C86CC828", "c86cc8286b0d7708344d4372b109237a53d2661c"),
     "0.2": ("CLOCKWORK_0_2", "4366ac31274cd6a0ad38eeda0d1e929be0d7d087"),
     "0.3": ("CLOCKWORK_0_3", "33a856603ac36c05b396435b38fa76bea56dbcd1"),
+    "0.4": ("CLOCKWORK_0_4", "68c2bb2ccdff7f6b1bb6c51e2daf6c231641d449"),
 }
 NOTE = "fixture.txt"
 # By then the minute after a migration's cut is over, in which new purchases are exceptions.
@@ -35,6 +36,11 @@ def old_program(release: str) -> str:
     """Only a recipe may call this."""
     variable, commit = RELEASES[release]
     return os.environ.get(variable) or give_up(f"build {commit}, and name its program in {variable}")
+
+
+def previous_program() -> str:
+    """The release beside which this one serves. Any script may run it."""
+    return os.environ.get("CLOCKWORK_0_5") or give_up("it needs CLOCKWORK_0_5")
 
 
 def stored(

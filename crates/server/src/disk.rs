@@ -134,7 +134,6 @@ impl DiskQueues {
 pub(crate) struct Folders {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: NodeId,
-    pub(crate) has_neighbours: bool,
     pub(crate) device: Device,
     pub(crate) memory: Memory,
     pub(crate) warmer: Warmer,

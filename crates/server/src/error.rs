@@ -70,11 +70,6 @@ pub enum NodeError {
         /// For all of them.
         needed: usize,
     },
-    /// The previous release could not take these nodes back.
-    #[error(
-        "nodes can share a process only after the upgrade; start one for each node, and run `clockwork upgrade --finalize` first"
-    )]
-    NeighboursTooEarly,
     /// One of the nodes that share the process has failed.
     #[error("{name}: {cause}")]
     OfNode {

@@ -46,4 +46,4 @@ pub use backups::Restorable;
 pub use calls::{PEER_TERMS, PeerCall, PeerReply};
 pub use error::NodeError;
 pub use start::run;
-pub use versions::{check_version, may_have_neighbours, watch_version};
+pub use versions::{check_version, watch_version};

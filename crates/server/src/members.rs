@@ -159,8 +159,8 @@ impl Means {
     }
 
     fn start_arbiter_caller(&self, requests: Receiver<(Life, ArbiterRequest, Option<SlotMark>)>) {
-        let Self { folders: Folders { cluster, me, has_neighbours, .. }, credentials, inbox, .. } = self;
-        let gate = Gate::new(cluster, *me, *has_neighbours);
+        let Self { folders: Folders { cluster, me, .. }, credentials, inbox, .. } = self;
+        let gate = Gate::new(cluster, *me);
         if let Err(error) =
             calls::start_arbiter_caller(cluster, gate, requests, credentials.clone(), inbox.clone())
         {

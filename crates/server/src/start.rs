@@ -327,7 +327,7 @@ fn may_disturb_others(me: NodeId, machine: Machine, existing: &[MemberId]) -> bo
 
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
 fn folders(
-    &Setting { ref cluster, nodes, machine }: &Setting,
+    &Setting { ref cluster, machine, .. }: &Setting,
     me: NodeId,
     existing: &[MemberId],
 ) -> Result<Folders, NodeError> {
@@ -344,7 +344,6 @@ fn folders(
     Ok(Folders {
         cluster: Arc::clone(cluster),
         me,
-        has_neighbours: nodes.len() > 1,
         device: Device::default(),
         memory,
         warmer,
@@ -354,7 +353,7 @@ fn folders(
 }
 
 fn protocol_config(
-    &Setting { ref cluster, nodes, machine }: &Setting,
+    &Setting { ref cluster, machine, .. }: &Setting,
     me: NodeId,
     has_room: bool,
     datagrams: &Datagrams,

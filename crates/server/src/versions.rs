@@ -54,29 +54,18 @@ fn read_mark(folder: &Path) -> Option<Version> {
     mark.filter(|_| mark == copy).map(Version)
 }
 
-/// Until then a process may be told to restart with release 0.4, which runs one node.
-fn allows_neighbours(version: Version) -> bool {
-    version >= Version::RELEASE_0_5
-}
-
-/// Whether the folders on this machine show that the cluster's nodes may share processes.
-pub fn may_have_neighbours(cluster: &Cluster) -> bool {
-    cluster.nodes.iter().filter_map(|node| read_mark(&node.data_dir)).any(allows_neighbours)
-}
-
 /// Stands between the voters and the members of one process.
 pub(crate) struct Gate {
     admission: Admission,
     folder: PathBuf,
     /// What the folder is known to be marked with. The version in use may have been learned by a neighbour.
     mark: Option<Version>,
-    has_neighbours: bool,
 }
 
 impl Gate {
-    pub(crate) fn new(cluster: &Cluster, me: NodeId, has_neighbours: bool) -> Self {
+    pub(crate) fn new(cluster: &Cluster, me: NodeId) -> Self {
         let folder = cluster.node(me).data_dir.clone();
-        Self { admission: Admission::new(Versions::CURRENT), folder, mark: None, has_neighbours }
+        Self { admission: Admission::new(Versions::CURRENT), folder, mark: None }
     }
 
     /// A member may see `report` only after this. So the folder is marked before anything of a newer version gets into it.
@@ -90,9 +79,6 @@ impl Gate {
             return Ok(());
         };
         Versions::CURRENT.expect(version)?;
-        if self.has_neighbours && !allows_neighbours(version) {
-            return Err(NodeError::NeighboursTooEarly);
-        }
         if version > Versions::CURRENT.oldest && read_mark(&self.folder) < Some(version) {
             for path in [MARK, COPY_OF_MARK].map(|name| self.folder.join(name)) {
                 durable::replace(&path, format!("{version}\n").as_bytes(), 0o600)

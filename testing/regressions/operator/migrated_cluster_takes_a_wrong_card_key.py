@@ -38,7 +38,7 @@ def recipe(old):
 c, _ = stored("0.1", recipe, small, name=f"cards_migrated_by_{MIGRATOR}" if MIGRATOR else "", spares=1, crash_after=1000)
 if FINALIZER := globals().get("FINALIZER"):
     program, c.bin = c.bin, FINALIZER
-    c.up(0).cli("upgrade", "--finalize", check=True)
+    migrate(c).up(0).cli("upgrade", "--finalize", check=True)
     c.kill_all()
     c.bin = program
 else:

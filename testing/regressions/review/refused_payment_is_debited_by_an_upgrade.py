@@ -1,7 +1,7 @@
 """A payment that the previous release has refused is debited when its log is replayed by this release, and nothing notices (CORE-9, CORE-1, UP-2).
 
-A cluster of 0.4 with a router of its own, which alone runs this release, as when the nodes have gone back first.
-  1. A gateway sends an authorization of 100 whose merchant's name is there but empty, and an issuer a transfer of 50, which 0.4 does not know.
+A cluster of 0.5 with a router of its own, which alone runs this release, as when the nodes have gone back first.
+  1. A gateway sends an authorization of 100 whose merchant's name is there but empty, and an issuer a transfer of 50.
   2. Each node in turn is given this release, with SIGTERM. No request for that account is sent meanwhile.
 
 Expected: the balance agrees with the answer.
@@ -18,8 +18,9 @@ import time
 
 from _common import *
 from lib import OUT, Cluster, Wire, give_up, new_id
+from stored import previous_program
 
-OLD = os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
+OLD = previous_program()
 c = Cluster(OLD, 21000, spares=1, routers=1, voters=3, crash_after=1000).up(edges=0)
 c.cli("open", "--account", 1, "--balance", 1000, "--currency", 978, check=True)
 

@@ -7,7 +7,6 @@ Came: 200. With a `last_day` that the file covers, it is believed at any age.
 Cause: release 0.3 can change the archive without touching `_coverage.json`, and nothing ties that file to the published ones (crates/archive/src/writer/coverage.rs).
 """
 
-import os
 import re
 import shutil
 import subprocess
@@ -17,7 +16,7 @@ from pathlib import Path
 import duckdb
 from _operating import Ledger, opening, verdict
 from lib import give_up, new_id
-from stored import stored
+from stored import old_program, stored
 
 
 def archived(**options):
@@ -51,7 +50,7 @@ def recipe(old):
     between = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime())
     time.sleep(0.5)
     pay(old)
-    subprocess.run([os.environ["CLOCKWORK_0_4"], "archive", "--until-now", "--cluster", old.file], check=True)
+    subprocess.run([old_program("0.4"), "archive", "--until-now", "--cluster", old.file], check=True)
     shutil.copytree(old.archive, old.dir + "/before")
     old.run("archive", "expire", "--before", between)
     return time.time()

@@ -1,8 +1,8 @@
-"""An upgrade from 0.4 keeps that release's protection against a leap, and is not finalized during one (CORE-14, FAULT-11).
+"""An upgrade is not finalized during a leap, and no hold expires by one on either side of it (CORE-14, FAULT-11, UP-4).
 
-Steps: a cluster of release 0.4 (CLOCKWORK_0_4) holds 900 of 1,000 for seven days, and restarts with this release. Every wall clock goes eight days
+Steps: a cluster of release 0.5 holds 900 of 1,000 for seven days, and restarts with this release. Every wall clock goes eight days
 ahead, and the operator tries to finalize. The clocks are set right, the operator finalizes, and they leap again.
-Expected: the first leap stops the shard and the finalizing. The second stops nothing. The hold stands through both. Needs libfaketime.
+Expected: the first leap stops the finalizing, and neither stops the shard. The hold stands through both. Needs libfaketime.
 """
 
 import os
@@ -10,9 +10,10 @@ import sys
 import time
 
 from lib import give_up, new_id
+from stored import previous_program
 from voters import DAY, WithVoters, verdict
 
-new, sys.argv[1] = os.path.abspath(sys.argv[1]), os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
+new, sys.argv[1] = os.path.abspath(sys.argv[1]), previous_program()
 c = WithVoters(7000, crash_after=400, spares=1)
 everybody = c.voters + c.nodes + c.spares
 
@@ -49,6 +50,6 @@ wait_until_whole()
 finalized = c.cli("upgrade", "--finalize").returncode
 after = pay_during_a_leap()
 verdict(
-    before or not is_refused or finalized != 0 or after != "insufficient_funds",
+    before != "insufficient_funds" or not is_refused or finalized != 0 or after != "insufficient_funds",
     f"during the first leap a payment got {before}, and finalizing was refused: {is_refused}; it then exited {finalized}, and a payment got {after}",
 )

@@ -6,11 +6,12 @@ import sys
 
 from lib import give_up, new_id
 from machines import World
+from stored import previous_program
 
 
 def unfinalized(routers, env=lambda world: {}, **sets):
-    """A cluster that release 0.4 has made, and this one runs. `env` gives the new processes' variables, by machine."""
-    previous = os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
+    """A cluster that release 0.5 has made, and this one runs. `env` gives the new processes' variables, by machine."""
+    previous = previous_program()
     w = World([1, 2], [3], voters=[1, 2, 3], routers=routers, binary=previous, **sets).up()
     w.open(7, 1000)
     w.bin, w.env = os.path.abspath(sys.argv[1]), env(w)

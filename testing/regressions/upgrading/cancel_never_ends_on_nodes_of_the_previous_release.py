@@ -1,6 +1,6 @@
 """This release's `shard split --cancel` fails at every try while the nodes run the previous release, once any split has been cancelled before.
 
-Steps: a cluster of release 0.4 (CLOCKWORK_0_4) begins a split and cancels it. The new program, as installed first in an upgrade, runs `--cancel`.
+Steps: a cluster of release 0.5 begins a split and cancels it. The new program, as installed first in an upgrade, runs `--cancel`.
 Expected (SPLIT-6): "no split is under way", and exit code 0.
 Came, beside 0.3: "the split may still happen (run this command again)", and 1. It awaits a new epoch, which a node of 0.3 begins only if it prepares a split.
 Control: the nodes run this release, not finalized.
@@ -13,9 +13,10 @@ import time
 
 from _operating import CONTROL, Ledger, verdict
 from lib import give_up
+from stored import previous_program
 
 new = os.path.abspath(sys.argv[1])
-c = Ledger(os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set"), spares=3, crash_after=700)
+c = Ledger(previous_program(), spares=3, crash_after=700)
 if CONTROL:
     c.bin = new
 c.up(edges=0).whole()

@@ -1,10 +1,10 @@
 """The documented way back from a finalized upgrade leaves an archive that the previous release can neither go on with nor read (ARCH-11, STAT-6).
 
-Steps: take the backup of step 1 of upgrading.md with 0.4, upgrade, copy the archive, finalize, and dismiss one exception. Then go back as that page says: restore the
-backup with 0.4 by the runbook, with the archive's copy, and run its archiver with `--after-restore`.
+Steps: take the backup of step 1 of upgrading.md with 0.5, upgrade, copy the archive, finalize, and dismiss one exception. Then go back as that page says: restore the
+backup with 0.5 by the runbook, with the archive's copy, and run its archiver with `--after-restore`.
 Expected: it "takes out what came after the backup", or upgrading.md says what else to do.
 Came, from 0.3 and with the same archive: the archiver exits with "the archive's file ... is damaged ... put a sound copy back" of a sound file. The notice stays, so no reader works.
-Control: nothing is resolved after finalizing. Needs CLOCKWORK_0_4. The script uses the copy only if the manual's text says so.
+Control: nothing is resolved after finalizing. The script uses the copy only if the manual's text says so.
 """
 
 import json
@@ -14,9 +14,10 @@ import sys
 from pathlib import Path
 
 from _operating import CONTROL, Ledger, need, opening, verdict
-from lib import give_up, key
+from lib import key
+from stored import previous_program
 
-release = os.environ.get("CLOCKWORK_0_4") or give_up("it needs CLOCKWORK_0_4")
+release = previous_program()
 old = Ledger(release)
 with_archive, backup, path = f'archive = "{old.dir}/archive"\narchiver = "settlement"\n', old.dir + "/saved", Path(old.dir, "day.csv")
 Path(old.file).write_text(with_archive + old.text)

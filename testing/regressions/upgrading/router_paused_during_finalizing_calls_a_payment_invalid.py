@@ -1,6 +1,6 @@
 """A router that was paused while an upgrade was finalized refuses the requests that waited for it as `invalid` (CORE-7, UP-8).
 
-Steps: a cluster of release 0.4 is restarted with this release. router1 is paused, and `upgrade --finalize` exits with 0.
+Steps: a cluster of release 0.5 is restarted with this release. router1 is paused, and `upgrade --finalize` exits with 0.
 A request that only the new rules take is applied through router0. Its retries are sent to router1, which then resumes.
 Expected: the first answer, or `unavailable`.
 Came: `invalid`, which is final.

@@ -1,7 +1,7 @@
 """A router that is paused while an I/O thread is between its clock and its sockets refuses an applied request's retry as `invalid` (CORE-7, UP-8).
 
 This is `router_paused_during_finalizing_calls_a_payment_invalid.py` without the luck. A preloaded library stops each router just before
-an I/O thread polls its streams. The upgrade from release 0.4 is then finalized, and a request of the new rules is applied through router0.
+an I/O thread polls its streams. The upgrade from release 0.5 is then finalized, and a request of the new rules is applied through router0.
 Its retries wait for the stopped routers, which then resume.
 Expected: the first answer, or `unavailable`.
 Came: `invalid`, which is final.

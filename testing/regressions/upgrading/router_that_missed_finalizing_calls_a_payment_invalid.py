@@ -1,6 +1,6 @@
 """A router that was cut off while an upgrade was finalized refuses sound requests as `invalid` when it returns (CORE-7, UP-8).
 
-Steps: a cluster of release 0.4 is restarted with this release. router1's machine is cut off, and `upgrade --finalize` exits with 0.
+Steps: a cluster of release 0.5 is restarted with this release. router1's machine is cut off, and `upgrade --finalize` exits with 0.
 A request that only the new rules take is applied through router0. The cut ends, and router1 gets its retries.
 Expected: the first answer, or `unavailable`, which a client retries.
 Came: `invalid`, which is final and blames the caller, for up to 2.5 s. Needs nft and a network namespace.

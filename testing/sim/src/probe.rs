@@ -20,7 +20,6 @@ pub enum Probe {
     SealedForAbsence,
     SealedForUnhealthiness,
     SealedForJoiner,
-    SealedForTime,
     SealedForDrain,
     SealedForUpgrade,
     FinalizedInStorm,
@@ -163,7 +162,6 @@ impl Probe {
     const RARE: &[Self] = &[
         Self::UnhealthyClock,
         Self::LedgerTimeJumped,
-        Self::SealedForTime,
         Self::SealedForSlowness,
         Self::SplitGivenUp,
         Self::VoterDropped,
@@ -247,11 +245,10 @@ impl Probe {
             Reason::Unhealthy(..) => Self::SealedForUnhealthiness,
             Reason::Drained(_) => Self::SealedForDrain,
             Reason::Joiner(_) => Self::SealedForJoiner,
-            Reason::ClockSetBack => Self::SealedForTime,
             Reason::Slow(_) => Self::SealedForSlowness,
             Reason::Overdue(_) | Reason::GivenUp(_) => Self::SealedForLoss,
             Reason::Upgrade => Self::SealedForUpgrade,
-            Reason::Upkeep => Self::SealedForUpkeep,
+            Reason::Upkeep | Reason::ClockSetBack => Self::SealedForUpkeep,
             Reason::Split(_) => Self::SealedForSplitOrder,
         }
     }

@@ -33,7 +33,7 @@ pub struct Args {
     shards: Option<u16>,
     // This lets one node be killed or stopped alone. It is off because one process for a replica set is faster. Turn it on to try
     // such faults. See journal/decisions/one-process-for-a-machine.md.
-    /// Give each node a process. Otherwise each replica set has one, once any upgrade has been finalized
+    /// Give each node a process. Otherwise each replica set has one
     #[arg(long)]
     process_per_node: bool,
     /// Routers that run on their own, in front of the nodes [default: none, so gateways connect to the nodes]
@@ -79,7 +79,7 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     edge.begins_archive_late = is_absent && before.is_some_and(|it| it.archiver.is_none());
     let (http, iso8583) = (edge.http.clone(), edge.iso8583.clone());
     local.add_edge(edge);
-    local.set_neighbours(!args.process_per_node && (is_new || server::may_have_neighbours(local.cluster())));
+    local.set_neighbours(!args.process_per_node);
     local.start_all()?;
     describe(&local, is_new);
 

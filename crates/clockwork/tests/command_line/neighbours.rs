@@ -98,7 +98,7 @@ fn the_process_of_a_removed_replica_set_ends() {
 }
 
 #[test]
-fn nodes_share_a_process_only_once_the_upgrade_is_finalized() {
+fn finalizing_marks_the_folder_of_every_node_that_shares_a_process() {
     let previous = env::var_os("CLOCKWORK_0_5").expect("`cargo xtask test` builds the previous release");
     let layout = patient(Grid::new(2, 2)).with_voters(3);
     let harness = Harness::made_by(previous.as_ref(), BINARY.as_ref(), &env::temp_dir(), &layout).unwrap();
@@ -107,15 +107,12 @@ fn nodes_share_a_process_only_once_the_upgrade_is_finalized() {
     let drain_r1 = || harness.run("drain r1").exits(0);
     drain_r1();
     processes[..2].iter_mut().for_each(|it| assert!(it.wait_for_end().success()));
-    harness.run("node --name r1").fails_with("`clockwork upgrade --finalize` first");
-
-    let mut apart =
-        ["r1s0", "r1s1"].map(|name| Background::start(harness.path(), &format!("node --name {name}")));
+    let mut shared = Background::start(harness.path(), "node --name r1");
     harness.run("wait --seconds 90").exits(0);
     eventually("the finalizing", || (harness.run("upgrade --finalize").code == Some(0)).then_some(()));
     harness.run("wait --seconds 90").exits(0);
     drain_r1();
-    apart.iter_mut().for_each(|it| assert!(it.wait_for_end().success()));
+    assert!(shared.wait_for_end().success());
     // Each folder gets its own mark, even if its neighbour's has told the process the version.
     let mark = harness.cluster().nodes[3].data_dir.join("version");
     std::fs::remove_file(&mark).unwrap();

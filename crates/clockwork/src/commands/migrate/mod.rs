@@ -28,7 +28,7 @@ const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 const WAYS: &str = "\
 Take a backup with the old program first, as there is no other way back. Then stop every process.
 
-A cluster that uses version 14 or 15 (release 0.2 or 0.3, or 0.4 before finalizing), on each host that has a voter:
+A cluster that uses version 14, 15 or 16 (release 0.2, 0.3 or 0.4, or 0.5 before finalizing), on each host that has a voter:
   clockwork migrate --cluster cluster.toml
 A cluster of release 0.1, on one machine:
   clockwork migrate --cluster D/cluster.toml

@@ -1,4 +1,4 @@
-//! Migrating a cluster of version 14 or 15, whose folders this release reads as they are.
+//! Migrating a cluster of version 14 to 16, whose folders this release reads as they are.
 //!
 //! Only the voters keep the version in use. Once they have this release's, each shard takes that up with its first epoch, as it would
 //! after a finalizing that a blackout had cut short.
@@ -22,7 +22,7 @@ pub(super) fn migrate(args: &Args, cluster: &Cluster) -> anyhow::Result<bool> {
     }
     if !has_record {
         eprintln!(
-            "warning: no voter has its records here; a cluster of version 14 or 15 is migrated on the hosts of its voters"
+            "warning: no voter has its records here; a cluster of version 14 to 16 is migrated on the hosts of its voters"
         );
     }
     let sees_every_folder = is_on_one_host(cluster) || args.gathered.is_some();

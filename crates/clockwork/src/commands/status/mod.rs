@@ -490,7 +490,7 @@ impl<'a> Overview<'a> {
                 format!("most clocks would make ledger time leap, but {clock} contradicts them; set the wrong ones right{or_else}")
             }),
             (state == State::Stalled && unheard.is_empty() && status.contradictor.is_none() && status.holdup.is_none()).then(|| {
-                "it waits for the wall clock of a second machine; check the arbiter, and before finalizing the clocks too"
+                "it waits for the wall clock of a second machine; check the arbiter"
                     .into()
             }),
             (state == State::Stalled && !unheard.is_empty())

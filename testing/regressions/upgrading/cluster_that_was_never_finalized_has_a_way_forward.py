@@ -1,18 +1,19 @@
-"""A cluster that release 0.4 still runs under version 15 turns this release away, and each way forward works (UP-1, UP-7).
+"""A cluster that release 0.5 still runs under version 16 turns this release away, and each way forward works (UP-1, UP-7).
 
-Steps: release 0.4 runs a cluster of 0.3. A node, a voter and a command of this release are tried. Then, each time from the same folders, the
-operator finalizes with 0.4 and upgrades; or stops all and migrates, but forgets a voter; or has lost every voter's folder, and rebuilds.
+Steps: release 0.5 runs a cluster of 0.4. A node, a voter and a command of this release are tried. Then, each time from the same folders, the
+operator finalizes with 0.5 and upgrades; or stops all and migrates; or does so, but forgets a voter; or has lost every voter's folder, and rebuilds.
+The last two are also tried with a cluster of 0.3.
 Expected: each refusal names both ways, and the cluster goes on serving. After each way this release finalizes, and the payment stands.
 """
 
-import os
 import shutil
+from itertools import product
 
 from _operating import Ledger, need, opening, verdict, words
-from lib import give_up, new_id
-from stored import migrate, stored
+from lib import new_id
+from stored import migrate, previous_program, stored
 
-PREVIOUS, wrong = os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set"), []
+PREVIOUS, wrong = previous_program(), []
 
 
 def recipe(old):
@@ -27,17 +28,17 @@ def expect_refusal(why, *command):
         wrong.append(f"`{' '.join(command)}` exits {run.returncode}: {words(run)}")
 
 
-def finalize_with_0_4():
+def finalize_with_0_5():
     program, c.bin = c.bin, PREVIOUS
     c.up(0).whole()
     c.bin = program
     for name, command in ("r1s0", "node"), ("arbiter2", "arbiter"):
         c.kill(name)
-        expect_refusal(["release 0.4", "upgrade --finalize", "`clockwork migrate`"], command, "--name", name)
+        expect_refusal(["release 0.5", "upgrade --finalize", "`clockwork migrate`"], command, "--name", name)
         c.bin = PREVIOUS
         c.start(name)
         c.whole().bin = program
-    expect_refusal(["release 0.4", "upgrade --finalize"], "restart", "r0s0")
+    expect_refusal(["release 0.5", "upgrade --finalize"], "restart", "r0s0")
     c.bin = PREVIOUS
     c.run("upgrade", "--finalize", check=True)
     c.bin = program
@@ -45,6 +46,14 @@ def finalize_with_0_4():
         c.kill(name)
         c.start(name)
         c.whole()
+
+
+def stop_and_migrate():
+    program, c.bin = c.bin, PREVIOUS
+    c.up(0).whole().ask(*opening(2, 1000))
+    c.kill_all()
+    c.bin = program
+    migrate(c).up(0)
 
 
 def forget_a_voter():
@@ -68,11 +77,11 @@ def rebuild():
     need("the rebuild", lambda: c.run("recover", "rebuild-configuration").returncode == 0)
 
 
-for way in finalize_with_0_4, forget_a_voter, rebuild:
-    c, (payment, first) = stored("0.3", recipe, Ledger)
+for release, way in [("0.4", finalize_with_0_5), ("0.4", stop_and_migrate), *product(["0.4", "0.3"], [forget_a_voter, rebuild])]:
+    c, (payment, first) = stored(release, recipe, Ledger, name=f"one_payment_under_{release}")
     way()
     c.whole().run("upgrade", "--finalize", check=True)
     if (found := [c.ask(*payment), c.ask(3, 0, 1)[2]]) != [first, 700]:
-        wrong.append(f"after {way.__name__}, the retry and the balance are {found}")
+        wrong.append(f"from {release}, after {way.__name__}, the retry and the balance are {found}")
     c.kill_all()
 verdict(not wrong, "; ".join(wrong) or "every way leads on")

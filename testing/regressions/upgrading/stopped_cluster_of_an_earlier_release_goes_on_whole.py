@@ -1,9 +1,9 @@
-"""A cluster of release 0.2 or 0.3 that was killed under load goes on whole after a `migrate` that is killed at any step (UP-1, MIG-1, MIG-3).
+"""A cluster of release 0.2, 0.3 or 0.4 that was killed under load goes on whole after a `migrate` that is killed at any step (UP-1, MIG-1, MIG-3).
 
-Steps, under each release: two shards take payments, with a reader and an archiver. Under 0.3 a shard is split. A replica dies, a witness
+Steps, under each release: two shards take payments, with a reader and an archiver. From 0.3 on a shard is split. A replica dies, a witness
 stands in, and everything is killed while payments go on. strace kills `migrate` at each of its writes and syncs in turn, and it is run again.
 The cluster is started, and splits a shard.
-Expected: no voter starts before the migration, and none of release 0.4 after it. A running cluster is not migrated. Every retry gets its first
+Expected: no voter starts before the migration, and none of release 0.5 after it. A running cluster is not migrated. Every retry gets its first
 answer, every balance is right, and the old bookmark and the archive go on with every change once.
 """
 
@@ -18,9 +18,9 @@ from pathlib import Path
 import duckdb
 from _operating import Ledger, need, opening, verdict, words
 from lib import give_up, new_id
-from stored import migrate, stored
+from stored import migrate, previous_program, stored
 
-ACCOUNTS, FUNDS, PREVIOUS = range(1, 41), 100_000, os.environ.get("CLOCKWORK_0_4") or give_up("CLOCKWORK_0_4 is not set")
+ACCOUNTS, FUNDS, PREVIOUS = range(1, 41), 100_000, previous_program()
 wrong = []
 
 
@@ -51,7 +51,7 @@ def recipe(old):
     pay()
     old.cli("archive", "--to", old.dir + "/archive", "--until-now", check=True)
     read = old.feed()
-    if release == "0.3":
+    if release != "0.2":
         old.cli("shard", "split", "--shard", 1, check=True)
     old.kill("r1s0")
     pay()
@@ -93,17 +93,18 @@ def refusal(program, *command):
     return words(subprocess.run([program, *command, "--cluster", c.file], capture_output=True, text=True, timeout=30, check=False))
 
 
-for release, shards in ("0.2", 2), ("0.3", 3):
+for release, shards in ("0.2", 2), ("0.3", 3), ("0.4", 3):
     c, (sent, answers, read, bookmark) = stored(release, recipe, Ledger, name=f"killed_under_{release}", shards=2, spares=5, crash_after=1000)
     expect("an unmigrated voter", "`clockwork migrate`" in refusal(c.bin, "arbiter", "--name", "arbiter0"), True)
-    program, c.bin = c.bin, PREVIOUS
-    c.start("arbiter2")
-    c.bin = program
-    need("a voter of 0.4", lambda c=c: "listens on" in c.log("arbiter2"))
-    expect("migrating beside a running voter", "is running" in refusal(c.bin, "migrate"), True)
-    c.kill_all()
+    if release == "0.4":  # The previous release runs no earlier voter.
+        program, c.bin = c.bin, PREVIOUS
+        c.start("arbiter2")
+        c.bin = program
+        need("a voter of 0.5", lambda c=c: "listens on" in c.log("arbiter2"))
+        expect("migrating beside a running voter", "is running" in refusal(c.bin, "migrate"), True)
+        c.kill_all()
     kill_migrate_at_every_step(shards)
-    expect("a voter of 0.4", "cannot be taken back" in refusal(PREVIOUS, "arbiter", "--name", "arbiter0"), True)
+    expect("a voter of 0.5", "cannot be taken back" in refusal(PREVIOUS, "arbiter", "--name", "arbiter0"), True)
 
     c.up(0).whole().run("upgrade", "--finalize", check=True)
     expect("the retries", c.settle(sent)[: len(answers)], answers)
@@ -119,4 +120,4 @@ for release, shards in ("0.2", 2), ("0.3", 3):
     archived = duckdb.sql(f"SELECT count(*), count(DISTINCT id) FROM read_parquet('{c.dir}/archive/changes/*/from-*.parquet')").fetchall()
     expect("the archive", archived, [(changes, changes)])
     c.kill_all()
-verdict(not wrong, "; ".join(wrong) or "both clusters went on whole")
+verdict(not wrong, "; ".join(wrong) or "all clusters went on whole")
