@@ -17,7 +17,6 @@ use super::drain::read_configurations;
 use super::wait::Timeout;
 use crate::cluster_file::names;
 use crate::feed_survey::FeedSurvey;
-use crate::output::one_sentence;
 use crate::survey::survey;
 
 /// A new member counts as short of the feed until it has asked the others what they have.
@@ -53,9 +52,12 @@ impl OlderFeed {
         for (node, reach) in survey.reaches.iter().filter(|(node, _)| leaving.contains(*node)) {
             let name = cluster.grid.name(*node);
             let Ok(reach) = reach else {
-                eprintln!(
-                    "warning: {name} does not say what it has of the feed; keep its disk unless \
-                     `clockwork feed --reach` shows that the others reach back far enough"
+                // The members must then have compared their feeds with its own, and one must still have all of that.
+                ensure!(
+                    matches!(reach, Err(Refusal::Off))
+                        || survey.among(staying_with(*node)).any(|other| !other.has_gap),
+                    "{name} does not say what it has of the feed, and no other replica has read its own and found it whole; \
+                     nothing was changed, so start what is down, or add --lose-older-feed"
                 );
                 continue;
             };
@@ -172,16 +174,9 @@ impl OlderFeed {
         if self.is_ignored(cluster) {
             return Ok(());
         }
-        let sources = match sources(cluster) {
-            Ok(sources) => sources,
-            Err(error) => {
-                eprintln!(
-                    "warning: the feed is not read for damage, and a new node may still lack the older feed: {}",
-                    one_sentence(&error)
-                );
-                return timeout.until(|| expect_none_short(cluster));
-            }
-        };
+        let sources = sources(cluster).context(
+            "the feed cannot be checked, so erase no disk yet; --lose-older-feed ends without a look at it",
+        )?;
         let mut scrubbed = NodeSet::EMPTY;
         timeout.until(|| {
             let (own, sources, done) = (cluster.clone(), sources.clone(), scrubbed);
