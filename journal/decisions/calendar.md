@@ -1,7 +1,7 @@
 # What must the ledger and the archive do when ledger time is not the wall clocks'?
 
 **Answer.** IDs are admitted by the later of the two. Those that are far ahead are forgotten into *holes*. Each block of the feed names the newest ID decided, so that an archive knows what its silence is worth.
-Records carry the wall time, and settlement dates them by how the gap ended. Decided on 2027-01-10. It stands from version 17 on.
+Records carry the wall time, and settlement dates them by how the gap ended. Decided on 2027-01-10. It stands from version 17 on, but [each shard now has its own gaps](gaps-of-each-shard.md).
 
 This is the ledger's half of [separating the slot from the calendar](slots-and-the-calendar.md).
 

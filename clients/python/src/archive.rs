@@ -69,7 +69,7 @@ impl Archive {
         let query = Query::new(within.0.map(UnixTime), within.1.map(UnixTime), before, Some(limit));
         let query = query.map_err(|advice| PyValueError::new_err(format!("limit: {advice}")))?;
         let page = self.look(python, move |archive| {
-            through.map(|slot| archive.wait_for(Slot(slot))).transpose()?;
+            through.map(|slot| archive.wait_for_answer(Slot(slot), Some(AccountId(account)))).transpose()?;
             archive.transactions(AccountId(account), &query)
         })?;
         let records = page.changes.iter().map(Record::from).collect();

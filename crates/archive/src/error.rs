@@ -11,7 +11,7 @@ use types::{ClusterId, ShardId, Slot};
 pub enum ArchiveError {
     /// The folder or the bucket could not be used.
     #[error(transparent)]
-    Place(#[from] PlaceError),
+    Place(PlaceError),
     /// The feed cannot be read on.
     #[error(transparent)]
     Feed(#[from] FeedError),
@@ -125,6 +125,9 @@ pub enum ArchiveError {
     /// It has not come as far as its reader needs.
     #[error("the archive has only reached {0}; see that an archiver runs, and try again")]
     NotYet(String),
+    /// The answer that a reader has named may be that of a transfer.
+    #[error("the archive does not have the end of a transfer from that slot yet; try again")]
+    InTransit,
     /// A search has outlasted its [patience](crate::Archive::with_patience).
     #[error("a search of the archive took too long; put its files where the edge can read them faster")]
     TooSlow,
@@ -137,6 +140,16 @@ pub enum ArchiveError {
     /// It was told to stop before it had all that it was asked for.
     #[error("stopped before the end; the same command resumes it")]
     Stopped,
+}
+
+/// A sector that cannot be read is damage like a wrong bit, and is mended in the same way.
+impl From<PlaceError> for ArchiveError {
+    fn from(error: PlaceError) -> Self {
+        match error {
+            PlaceError::Unreadable { name, cause, .. } => damaged(&name)(cause),
+            error => Self::Place(error),
+        }
+    }
 }
 
 impl ArchiveError {

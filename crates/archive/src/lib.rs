@@ -28,12 +28,14 @@ mod time;
 mod timing;
 mod transactions;
 mod view;
+mod waiting;
 mod writer;
 
 pub use client::feed::{Change, FeedPosition, Progress};
 pub use error::ArchiveError;
 pub use late::Settlement;
 pub use lookup::{Archive, Coverage, History};
+pub use manifest::IdRanges;
 pub use notice::{BackupHistory, Notice, end_of};
 pub use place::Place;
 pub use status::{Archiver, Status};

@@ -1,15 +1,13 @@
 //! An archive to look things up in.
 
 use std::sync::Arc;
-use std::thread::sleep;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use client::feed::{Change, FeedError, Progress, Sources};
 use place::Place;
 use rayon::prelude::*;
 use types::{
-    AccountId, Branch, ClusterId, EventClass, Fact, Kind, Lineage, Outcome, RequestId, ShardId, Slot,
-    UnixTime,
+    AccountId, Branch, ClusterId, EventClass, Fact, Kind, Lineage, Outcome, RequestId, ShardId, UnixTime,
 };
 
 use crate::cache::Cache;
@@ -17,10 +15,10 @@ use crate::commits::Commits;
 use crate::deadline::Deadline;
 use crate::entry::Entry;
 use crate::index::IndexFile;
-use crate::manifest::{Manifest, Track};
+use crate::manifest::{IdRanges, Manifest, Track};
 use crate::table::Table;
-use crate::timing::{BETWEEN_LOOKS, OVERTIME, TIME_TO_ARCHIVE, TIME_TO_CATCH_UP};
-use crate::{ArchiveError, Query, Result, Transactions, View, format_time, notice};
+use crate::timing::{OVERTIME, TIME_TO_CATCH_UP};
+use crate::{ArchiveError, Query, Result, Transactions, View, notice};
 
 /// How many files are read at once. The threads mostly wait for the disk or the bucket.
 pub(crate) const THREADS: usize = 16;
@@ -115,8 +113,10 @@ fn is_reversal(change: &Change) -> bool {
 pub struct Coverage {
     /// It may lack changes from before this ledger time. `None` unless it began late, has a gap, or has let changes expire.
     pub since: Option<UnixTime>,
-    /// Those have no ID from after this Unix millisecond. It is a minute later, unless the wall clocks have been ahead of ledger time.
+    /// Those may have any ID up to this Unix millisecond. It is a minute later, unless the archive never read a time in which the wall clocks were ahead.
     pub newest_missed_id_millis: Option<u64>,
+    /// And these later ones.
+    pub missed_early_ids: IdRanges,
     /// Where it ended.
     pub through: Progress,
     /// What the wall clocks said then.
@@ -127,6 +127,7 @@ impl Coverage {
     /// Whether something under `id` may have been decided before [`since`](Self::since).
     pub fn begins_too_late_for(&self, id: RequestId) -> bool {
         self.newest_missed_id_millis.is_some_and(|newest| id.millis() <= newest)
+            || self.missed_early_ids.contains(id.millis())
     }
 }
 
@@ -196,20 +197,6 @@ impl Archive {
     /// The same by the wall clocks.
     pub fn reached_wall(&self) -> Result<UnixTime> {
         Ok(self.manifest()?.tracks.iter().map(Track::wall).min().unwrap_or_default())
-    }
-
-    /// Waits a few seconds at most, until it has every change of every shard through this `slot`.
-    pub fn wait_for(&self, slot: Slot) -> Result<()> {
-        let began = Instant::now();
-        loop {
-            match self.progress()? {
-                reached if reached.slot >= slot => return Ok(()),
-                reached if began.elapsed() >= TIME_TO_ARCHIVE => {
-                    return Err(ArchiveError::NotYet(format_time(reached.time)));
-                }
-                _ => sleep(BETWEEN_LOOKS),
-            }
-        }
     }
 
     /// What became of a request. The coverage is that of all shards.

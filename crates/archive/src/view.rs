@@ -12,7 +12,7 @@ use crate::deadline::Deadline;
 use crate::entry::{Entry, Extent, Role, Span, Visited, walk};
 use crate::index::{self, IndexFile, Key};
 use crate::lookup::THREADS;
-use crate::manifest::{List, Manifest};
+use crate::manifest::{IdRanges, List, Manifest};
 use crate::table::{Filter, MOST_NAMESAKES, Table};
 use crate::transactions::NewestFirst;
 use crate::{Archive, ArchiveError, Coverage, History, Result};
@@ -79,6 +79,35 @@ impl View<'_> {
     pub fn earliest_beside(&self, time: UnixTime) -> UnixTime {
         let open = self.manifest.tracks.iter().filter_map(|track| Some(track.clock_gap?.first));
         open.chain(self.manifest.clock_gaps.gap_at(time).map(|gap| gap.first)).fold(time, UnixTime::min)
+    }
+
+    /// When `change` was truly decided, which is what it is settled by. That is no earlier than its ledger time.
+    pub fn date_of(&self, change: &Change) -> UnixTime {
+        self.manifest.date_of(change)
+    }
+
+    /// Which IDs from over a minute after this time were decided `before` it. Only the files of the index that may have some are read.
+    pub(crate) fn early_ids(&self, before: UnixTime) -> Result<IdRanges> {
+        let (mut found, mut visited) = (IdRanges::default(), Visited::default());
+        let Some(possible) = self.manifest.possible_early_ids(before) else { return Ok(found) };
+        let mut left = [&self.manifest.timely[..], &self.manifest.late].concat();
+        while let Some(entry) = left.pop() {
+            let Extent { times, id_millis, .. } = entry.extent;
+            if times.0 >= before || id_millis.is_none_or(|it| !it.overlaps(possible)) {
+                continue;
+            }
+            if entry.level() > 0 {
+                left.extend_from_slice(&self.read_page(&entry, &mut visited)?);
+                continue;
+            }
+            IndexFile::open(&self.archive.place, &entry)?.for_each(|change| {
+                let millis = change.id.millis();
+                if change.time < before && possible.contains(millis) && !found.contains(millis) {
+                    found.add(Span(millis, millis));
+                }
+            })?;
+        }
+        Ok(found)
     }
 
     /// Nobody could tell whether every shard still has the changes up to this slot.

@@ -5,7 +5,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 
 use rayon::prelude::*;
-use types::{AccountId, Currency, Outcome, Slot};
+use types::{AccountId, Currency, Outcome, Slot, Transfer};
 
 use super::transfers::{Pairing, Steps};
 use crate::backup::{Backup, BackupError};
@@ -81,14 +81,15 @@ impl Holdings {
         self.accounts.binary_search_by_key(&account, |row| row.account).ok()
     }
 
-    pub fn currency_of(&self, account: AccountId) -> Option<Currency> {
-        self.accounts[self.find(account)?].currency
+    /// The currency in which a transfer is booked: its payer's, or else its payee's. Either may have been given one since.
+    pub fn currency_of(&self, transfer: Transfer) -> Option<Currency> {
+        self.accounts[self.find(transfer.payer).or_else(|| self.find(transfer.payee))?].currency
     }
 }
 
 /// Any thread may add to them. Changes come in no order, so a sum may wrap on its way.
 pub(super) struct Sums<'a> {
-    holdings: &'a Holdings,
+    pub holdings: &'a Holdings,
     sums: Vec<[AtomicI64; 2]>,
     /// Of the accounts that the backup lacks.
     strangers: Mutex<BTreeMap<AccountId, Money>>,

@@ -6,13 +6,13 @@
 mod accounts;
 mod transfers;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use archive::{Archive, ArchiveError, Change, Coverage, View, format_time};
-use types::{Currency, Kind, Slot, Transfer, UnixTime};
+use types::{Currency, Kind, Outcome, Slot, Transfer, UnixTime};
 
 pub use self::accounts::{Difference, Money};
 use self::accounts::{Holdings, Sums};
@@ -21,6 +21,8 @@ pub use self::transfers::Steps;
 use crate::backup::Backup;
 
 const BETWEEN_REPORTS: Duration = Duration::from_secs(5);
+/// A continuous backup is usually a second ahead of the archive.
+const TIME_TO_CATCH_UP: Duration = Duration::from_secs(10);
 
 /// What was found.
 #[derive(Debug, Default)]
@@ -57,7 +59,7 @@ pub struct OneSided {
 pub struct TrialBalance {
     /// What the earlier backup had in its accounts and in transit.
     pub opening: i128,
-    /// What the issuer has put in, with opening balances and credits.
+    /// What the issuer has put in, with opening balances and credits, and by giving a currency to an account that a transfer had paid.
     pub issuer: i128,
     /// Refunds and reversals, less payments.
     pub network: i128,
@@ -85,17 +87,18 @@ impl Findings {
     }
 }
 
-/// Checks every transfer that was debited `from` this time on, and perhaps some earlier ones.
+/// Checks every transfer that has a step `from` this time on, and perhaps some earlier ones.
 pub fn check_transfers(archive: &Archive, from: Option<UnixTime>) -> anyhow::Result<(Findings, Coverage)> {
     Ok(archive.read(|view| {
         let coverage = view.coverage()?;
         let first = from.map_or(Ok(Slot(0)), |from| view.first_slot_from(from))?;
         let (mut pairing, slot) = (Pairing::default(), coverage.through.slot);
         let note = |pairing: &mut Pairing, change: &Change| {
-            let step = Steps::of(change).filter(|(transfer, _)| transfer.debited >= first);
-            step.into_iter().for_each(|(transfer, steps)| pairing.add(transfer, steps));
+            Steps::of(change).into_iter().for_each(|(transfer, steps)| pairing.add(transfer, steps));
         };
         let changes = scan(view, first..=slot, note, |more| pairing.add_all(more))?;
+        let earlier = steps_before(view, first, pairing.unfinished())?;
+        earlier.into_iter().for_each(|(transfer, steps)| pairing.add(transfer, steps));
         let mut findings = Findings { slot, changes, ..Findings::default() };
         for (transfer, steps) in pairing.unbalanced() {
             let may_be_cut_off = coverage.begins_too_late_for(transfer.id);
@@ -114,8 +117,8 @@ pub fn check_books(archive: &Archive, backup: &Backup, opening: Option<&Backup>)
     expect_all_between(archive, opening, backup)?;
     let slot = backup.summary().slot;
     let first = opening.map_or(Slot(0), |it| it.summary().slot.next());
-    let opening = opening.map(Holdings::of).transpose()?.unwrap_or_default();
-    let closing = Holdings::of(backup)?;
+    let opening = opening.map(|it| holdings_of(it, archive)).transpose()?.unwrap_or_default();
+    let closing = holdings_of(backup, archive)?;
     Ok(archive.read(|view| {
         let (sums, mut all) = (Sums::beside(&closing), Tally::default());
         for row in &opening.accounts {
@@ -123,8 +126,7 @@ pub fn check_books(archive: &Archive, backup: &Backup, opening: Option<&Backup>)
                 i128::from(row.money.posted);
         }
         for (transfer, steps) in opening.transfers.unbalanced() {
-            all.trial_balances.entry(closing.currency_of(transfer.payer)).or_default().opening -=
-                steps.posted;
+            all.trial_balances.entry(closing.currency_of(transfer)).or_default().opening -= steps.posted;
         }
         all.transfers = opening.transfers.clone();
         let changes =
@@ -137,25 +139,56 @@ pub fn check_books(archive: &Archive, backup: &Backup, opening: Option<&Backup>)
         }
         // What the backup will still deliver is its own word, and no sum of the archive's.
         for (transfer, steps) in closing.transfers.unbalanced() {
-            all.trial_balances.entry(closing.currency_of(transfer.payer)).or_default().in_transit -=
-                steps.posted;
+            all.trial_balances.entry(closing.currency_of(transfer)).or_default().in_transit -= steps.posted;
             findings.in_transit += 1;
         }
         for (transfer, steps) in all.transfers.unbalanced().filter(|(_, it)| !it.is_in_transit()) {
-            let holder = if steps.has_debit { transfer.payer } else { transfer.payee };
-            all.trial_balances.entry(closing.currency_of(holder)).or_default().one_sided += steps.posted;
+            all.trial_balances.entry(closing.currency_of(transfer)).or_default().one_sided += steps.posted;
             findings.one_sided.push(OneSided { transfer, steps, may_be_cut_off: false });
         }
         Ok(Findings { trial_balances: all.trial_balances, ..findings })
     })?)
 }
 
+/// A debt outlives its receipt if an accepted loss takes its end. Only the archive then knows that the payee has the money.
+fn holdings_of(backup: &Backup, archive: &Archive) -> anyhow::Result<Holdings> {
+    let mut holdings = Holdings::of(backup)?;
+    let undelivered = || holdings.transfers.unbalanced().map(|(transfer, _)| transfer);
+    let steps = archive.read(|view| steps_before(view, backup.summary().slot.next(), undelivered()))?;
+    for (transfer, credit) in steps.into_iter().filter(|(_, it)| it.delivery == Some(Outcome::OK)) {
+        holdings.transfers.add(transfer, credit);
+    }
+    Ok(holdings)
+}
+
+/// The steps that these `transfers` have before the slot `end`. It reads the changes from the oldest debit on.
+fn steps_before(
+    view: &View,
+    end: Slot,
+    transfers: impl Iterator<Item = Transfer>,
+) -> Result<Vec<(Transfer, Steps)>, ArchiveError> {
+    let (wanted, mut found) = (BTreeSet::from_iter(transfers.filter(|it| it.debited < end)), Vec::new());
+    if let Some(first) = wanted.iter().map(|transfer| transfer.debited).min() {
+        let note = |some: &mut Vec<_>, change: &Change| {
+            some.extend(Steps::of(change).filter(|(transfer, _)| wanted.contains(transfer)));
+        };
+        scan(view, first..=Slot(end.0 - 1), note, |some| found.extend(some))?;
+    }
+    Ok(found)
+}
+
 /// Replaying a backup takes minutes, so this comes first.
 fn expect_all_between(archive: &Archive, opening: Option<&Backup>, backup: &Backup) -> anyhow::Result<()> {
     for summary in opening.into_iter().chain([backup]).map(Backup::summary) {
-        let reach = archive.read(|view| Ok(view.reach_in(summary.cluster)))?;
-        let reach =
-            reach.with_context(|| format!("the archive is not that of cluster {}", summary.cluster))?;
+        let reach = || {
+            let reach = archive.read(|view| Ok(view.reach_in(summary.cluster)))?;
+            reach.with_context(|| format!("the archive is not that of cluster {}", summary.cluster))
+        };
+        if reach()? < summary.slot {
+            // The next look says how far it has come.
+            _ = archive.wait_for(summary.slot, TIME_TO_CATCH_UP);
+        }
+        let reach = reach()?;
         ensure!(
             summary.slot <= reach,
             "the archive has that cluster's changes only up to slot {reach}, and the backup is of slot {}; run `clockwork archive \
@@ -187,15 +220,19 @@ struct Tally {
 impl Tally {
     fn note(&mut self, change: &Change, sums: &Sums) {
         let money = Money { posted: change.posted_change, available: change.available_change };
-        if let Some((transfer, steps)) = Steps::of(change) {
-            self.transfers.add(transfer, steps);
-        }
-        if money != Money::default() || (change.kind, change.outcome) == (Kind::OPEN, types::Outcome::OK) {
+        let step = Steps::of(change).inspect(|&(transfer, steps)| self.transfers.add(transfer, steps));
+        if money != Money::default() || (change.kind, change.outcome) == (Kind::OPEN, Outcome::OK) {
+            let posted = i128::from(money.posted);
             let balance = self.trial_balances.entry(sums.add(change.account, money)).or_default();
-            match change.kind {
-                Kind::TRANSFER | Kind::DELIVER | Kind::SETTLE => {}
-                Kind::OPEN | Kind::CREDIT => balance.issuer += i128::from(money.posted),
-                _ => balance.network += i128::from(money.posted),
+            match (change.kind, step) {
+                // This cancels out, unless the issuer has since given the two accounts different currencies.
+                (_, Some((transfer, _))) => {
+                    balance.issuer += posted;
+                    self.trial_balances.entry(sums.holdings.currency_of(transfer)).or_default().issuer -=
+                        posted;
+                }
+                (Kind::OPEN | Kind::CREDIT, _) => balance.issuer += posted,
+                _ => balance.network += posted,
             }
         }
     }

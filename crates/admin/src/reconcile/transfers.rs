@@ -60,6 +60,11 @@ impl Pairing {
         other.0.into_iter().for_each(|(transfer, steps)| self.add(transfer, steps));
     }
 
+    /// Those of which it has yet to meet a step, or whose steps do not sum to nothing, oldest first.
+    pub fn unfinished(&self) -> impl Iterator<Item = Transfer> {
+        self.0.keys().copied()
+    }
+
     /// Those whose steps do not sum to nothing, oldest first.
     pub fn unbalanced(&self) -> impl Iterator<Item = (Transfer, Steps)> {
         self.0.iter().filter(|(_, steps)| steps.posted != 0).map(|(&transfer, &steps)| (transfer, steps))

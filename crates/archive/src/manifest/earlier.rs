@@ -48,7 +48,8 @@ pub fn read_earlier(place: &Place) -> Result<Option<Manifest>> {
         earlier;
     // Without lineages it does not say how many shards there are, and one track stands for all.
     let lineages = if earlier.lineages.is_empty() { vec![Lineage::default()] } else { earlier.lineages };
-    let track = |lineage| Track { slot, time, gapless_since, lineage, unconfirmed_through, clock_gap: None };
+    let track =
+        |lineage| Track { slot, time, gapless_since, lineage, unconfirmed_through, ..Track::default() };
     let converted = Manifest {
         tracks: lineages.into_iter().map(track).collect(),
         origins: earlier.origins,

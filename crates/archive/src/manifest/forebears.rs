@@ -39,6 +39,11 @@ impl Manifest {
         self.cluster == cluster
     }
 
+    /// Its own tracks, and those that it may return to.
+    pub(super) fn all_tracks_mut(&mut self) -> impl Iterator<Item = &mut Track> {
+        self.tracks.iter_mut().chain(self.forebears.iter_mut().flat_map(|it| &mut it.tracks))
+    }
+
     pub(super) fn has_possible_forebears(&self) -> bool {
         let is_possible = |Forebear { tracks, splits, .. }: &Forebear| {
             Self { tracks: tracks.clone(), splits: splits.clone(), ..Self::default() }.has_possible_tracks()

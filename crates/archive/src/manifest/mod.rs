@@ -5,6 +5,8 @@
 
 mod earlier;
 mod forebears;
+mod missed_ids;
+mod times;
 mod tracks;
 
 use std::collections::BTreeSet;
@@ -13,16 +15,17 @@ use bytes::Bytes;
 use client::feed::{Change, Progress};
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde::{Deserialize, Serialize};
-use types::feed::ClockGaps;
+use types::feed::{ClockGaps, ShardGaps};
 use types::{ClusterId, Origin, ShardId, Slot, Split, UnixTime};
 use xxhash_rust::xxh3::xxh3_64;
 
 pub use self::earlier::{expect_mark, mark, read_earlier};
 use self::forebears::Forebear;
+pub use self::missed_ids::IdRanges;
 pub use self::tracks::{Birth, Track};
 use crate::entry::{Entry, IMPOSSIBLE, Role, Span};
 use crate::error::damaged;
-use crate::{ArchiveError, Coverage, Result};
+use crate::{ArchiveError, Result};
 
 const FORMAT: u32 = 5;
 /// An archive has it from its first child on, so that a release which would overlook children refuses it.
@@ -70,8 +73,13 @@ pub struct Manifest {
     pub repaired: u32,
     /// The changes from before this time have expired.
     pub horizon: UnixTime,
+    /// Which IDs from over a minute after that they had. Release 0.5 drops this, and any up to the newest may then be among them.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    expired_early_ids: Option<IdRanges>,
     #[serde(default, skip_serializing_if = "is_default")]
     pub clock_gaps: ClockGaps,
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub shard_gaps: ShardGaps,
     /// Parquet files, sorted by account. Each shard's changes come in the order of the list.
     pub runs: Vec<Entry>,
     /// The index of the changes whose IDs were new. One file has the IDs of a few seconds, so few overlap.
@@ -90,8 +98,8 @@ fn progress_of(tracks: &[Track]) -> Progress {
     Progress { slot: slots.min().unwrap_or_default(), time: times.min().unwrap_or_default() }
 }
 
-fn is_default(clock_gaps: &ClockGaps) -> bool {
-    *clock_gaps == ClockGaps::default()
+fn is_default<T: Default + PartialEq>(value: &T) -> bool {
+    *value == T::default()
 }
 
 /// One of the manifest's lists.
@@ -225,20 +233,6 @@ impl Manifest {
         progress_of(&self.tracks)
     }
 
-    /// The time of which it has every change of these `tracks`.
-    pub fn coverage(&self, tracks: &[Track]) -> Result<Coverage> {
-        let since = tracks.iter().map(|it| it.gapless_since.filter(|_| it.time > UnixTime(0)));
-        let since = since.reduce(|one, other| Some(one?.max(other?))).flatten();
-        let since = since.ok_or(ArchiveError::Starting)?.max(self.horizon);
-        let since = Some(since).filter(|&it| it > UnixTime(0));
-        Ok(Coverage {
-            since,
-            newest_missed_id_millis: since.map(|it| self.clock_gaps.newest_id_before(it)),
-            through: progress_of(tracks),
-            through_wall: tracks.iter().map(Track::wall).min().unwrap_or_default(),
-        })
-    }
-
     /// The slot up to which the archive follows the history of `cluster`, if that is its own or one that this descends from.
     pub fn reach_in(&self, cluster: ClusterId) -> Option<Slot> {
         let left_at = self.origins.iter().find(|origin| origin.cluster == cluster).map(|origin| origin.slot);
@@ -248,6 +242,7 @@ impl Manifest {
     pub fn give_up(&mut self, loss: Loss) {
         self.generation += 1;
         self.losses.push((loss, self.generation));
+        self.shard_gaps.give_up(loss.shard, loss.kept);
     }
 
     /// The losses that came after `generation`, and may concern changes up to the slot `last`.

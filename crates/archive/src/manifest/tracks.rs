@@ -27,6 +27,9 @@ pub struct Track {
     /// The gap between ledger time and the wall clocks in that slot.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub clock_gap: Option<OpenGap>,
+    /// The slot in which that opened, unless release 0.5 has committed since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub clock_gap_since: Option<Slot>,
 }
 
 /// A child, and the track that it begins with.

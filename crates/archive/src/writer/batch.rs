@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::thread;
 
 use client::feed::{Change, Progress};
-use types::feed::ClockGaps;
+use types::feed::{ClockGaps, ShardGaps};
 use types::{Kind, SECONDS_IN_A_DAY, ShardId, Slot, UnixTime};
 
 use super::work::Work;
@@ -29,6 +29,7 @@ pub(super) struct Step {
     /// The children whose cuts it passes.
     pub born: Vec<Birth>,
     pub clock_gaps: ClockGaps,
+    pub shard_gaps: ShardGaps,
 }
 
 #[derive(Default)]
@@ -40,6 +41,7 @@ pub(super) struct Batch {
     tracks: BTreeMap<ShardId, ([Track; 2], Vec<Birth>)>,
     given_up: Vec<Span<Slot>>,
     clock_gaps: ClockGaps,
+    shard_gaps: ShardGaps,
 }
 
 /// A batch whose files are durable.
@@ -51,12 +53,13 @@ pub(super) struct Staged {
 }
 
 impl Batch {
-    pub fn add(&mut self, Step { shard, changes, tracks, given_up, born, clock_gaps }: Step) {
+    pub fn add(&mut self, Step { shard, changes, tracks, given_up, born, clock_gaps, shard_gaps }: Step) {
         let ([_, after], children) = self.tracks.entry(shard).or_insert((tracks, Vec::new()));
         *after = tracks[1];
         children.extend(born);
         self.given_up.extend(given_up);
         self.clock_gaps.join(&clock_gaps);
+        self.shard_gaps.join(&shard_gaps);
         self.records += changes.len();
         self.newest = changes.last().map_or(self.newest, |last| last.wall.max(self.newest));
         self.gather(changes);
@@ -92,6 +95,7 @@ impl Staged {
         }
         self.batch.given_up.extend(next.batch.given_up);
         self.batch.clock_gaps.join(&next.batch.clock_gaps);
+        self.batch.shard_gaps.join(&next.batch.shard_gaps);
         self.entries.extend(next.entries);
         Self { exceptions: self.exceptions + next.exceptions, ..self }
     }
@@ -133,7 +137,7 @@ impl Work<'_> {
                 manifest.move_track(shard, *tracks, born)?;
             }
             manifest.given_up.extend(&batch.given_up);
-            manifest.clock_gaps.join(&batch.clock_gaps);
+            manifest.add_gaps(&batch.clock_gaps, &batch.shard_gaps);
             entries.iter().for_each(|(list, entry)| manifest.list_mut(*list).push(entry.clone()));
             Ok(true)
         })?;

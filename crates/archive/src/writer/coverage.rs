@@ -10,10 +10,10 @@
 use std::collections::HashMap;
 
 use serde::Serialize;
-use types::{ShardId, UnixTime};
+use types::{ShardId, Slot, UnixTime};
 
 use super::Writer;
-use crate::entry::{Entry, Visited};
+use crate::entry::{Entry, Span, Visited};
 use crate::manifest::{Manifest, Track};
 use crate::table::Table;
 use crate::timing::MOST_LAG;
@@ -31,7 +31,9 @@ struct PublishedCoverage {
     expired_before_micros: u64,
     last_commit: u64,
     clock_gaps: Vec<PublishedGap>,
-    /// See [`Coverage::newest_missed_id_millis`](crate::Coverage::newest_missed_id_millis).
+    shard_gaps: Vec<PublishedDating>,
+    /// The ranges of the times in the IDs that may have been decided before `gapless_since_micros`, and the end of the last.
+    missed_id_millis: Vec<Span<u64>>,
     newest_missed_id_millis: u64,
 }
 
@@ -42,6 +44,16 @@ struct PublishedGap {
     last_micros: u64,
     jump_micros: u64,
     before_slot: u64,
+}
+
+/// See [`Dating`](types::feed::Dating).
+#[derive(Serialize)]
+struct PublishedDating {
+    shard: ShardId,
+    first_slot: Slot,
+    last_slot: Slot,
+    last_micros: u64,
+    jump_micros: u64,
 }
 
 /// How many changes are left in the runs and pages that a loss or an expiry may have taken some from.
@@ -61,6 +73,10 @@ impl PublishedCoverage {
         let unpublished = manifest.runs.iter().filter(|run| !run.is_settled()).map(|run| run.extent.times.0);
         // Ledger time may stand still, so the next entry may have the time of the last.
         let end = unpublished.fold(coverage.map_or(UnixTime(0), |it| it.through.time), UnixTime::min);
+        let end = manifest.shard_gaps.pending_since().map_or(end, |since| since.min(end));
+        let usual = coverage.and_then(|it| it.newest_missed_id_millis).map(|newest| Span(1, newest));
+        let missed =
+            Vec::from_iter(usual.into_iter().chain(coverage.unwrap_or_default().missed_early_ids.iter()));
         let (since, gaps) = (coverage.and_then(|it| it.since).unwrap_or_default(), &manifest.clock_gaps);
         let newest = manifest.tracks.iter().map(Track::wall).max().unwrap_or_default();
         let lagging = manifest.shards_and_tracks().filter(|(_, track)| newest - track.wall() > MOST_LAG);
@@ -75,7 +91,15 @@ impl PublishedCoverage {
                 last_micros: micros(gap.last),
                 jump_micros: gap.jump.as_micros() as u64,
             })),
-            newest_missed_id_millis: coverage.and_then(|it| it.newest_missed_id_millis).unwrap_or(0),
+            shard_gaps: Vec::from_iter(manifest.shard_gaps.datings().map(|it| PublishedDating {
+                shard: it.shard,
+                first_slot: *it.slots.start(),
+                last_slot: *it.slots.end(),
+                last_micros: micros(it.last),
+                jump_micros: it.jump.as_micros() as u64,
+            })),
+            newest_missed_id_millis: missed.iter().map(|range| range.1).fold(0, u64::max),
+            missed_id_millis: missed,
             lagging_shards: lagging.map(|(shard, _)| shard).collect(),
             records,
             expired_before_micros: manifest.horizon.0.div_ceil(1_000),

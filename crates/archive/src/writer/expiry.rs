@@ -1,6 +1,8 @@
 //! Removing the changes from before some time.
 //!
 //! One commit moves the horizon, and from then on no lookup shows anything before it. The files follow, while archivers go on.
+//!
+//! An expiry concerns only what the archive had. If a restore or a loss takes ledger time back behind the horizon, that is lifted.
 
 use std::time::Duration;
 
@@ -14,7 +16,7 @@ use crate::entry::{Entry, Extent, Role};
 use crate::manifest::{List, Manifest};
 use crate::published::{self, day_of, folder_of};
 use crate::table::Table;
-use crate::{ArchiveError, Result, digests, format_time, index};
+use crate::{Archive, ArchiveError, Result, digests, format_time, index};
 
 /// What [`expire`] would remove.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,23 +61,12 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     let latest = Commits::at(place.clone()).expect_latest()?;
     end_if_reached(&latest, before)?;
     let writer = Writer::open(place, latest.cluster, limits)?;
-    writer.insist(|work| work.commit(|it| Ok(std::mem::replace(&mut it.horizon, before) < before)))?;
-    writer.publish_coverage()?;
-    writer.insist(|work| work.publish_all())?;
-    let files = published::ever(&writer.place)?;
-    let horizon = writer.head().horizon;
-    let day = &*day_of(horizon);
-    if day_of(UnixTime(horizon.0.saturating_sub(1))) == day {
-        for file in files.iter().filter(|file| folder_of(&file.name) == day) {
-            writer.insist(|work| work.sift(file))?;
-        }
-    }
-    while writer.insist(|work| work.prune_next())? {}
-    let is_old = |name: &String| folder_of(name) < day;
-    let count = published::list(&writer.place)?.iter().filter(|file| is_old(&file.name)).count();
-    let old_digests = digests::list(&writer.place)?.filter(|(_, file)| is_old(file)).map(|(name, _)| name);
-    let mut old = files.into_iter().map(|file| file.name).filter(is_old).chain(old_digests);
-    old.try_for_each(|name| writer.place.remove(&name))?;
+    let early_ids =
+        Archive::at(writer.place.clone()).ignoring_notices().read(|view| view.early_ids(before))?;
+    // A loss may have taken a shard back meanwhile.
+    let raise = |it: &mut Manifest| end_if_reached(it, before).map(|_| it.raise_horizon(before, early_ids));
+    writer.insist(|work| work.commit(raise))?;
+    let count = writer.remove_expired()?;
     writer.remove_superseded(Duration::ZERO)?;
     // A run that was killed has left files unlisted. Only a later term may sweep those away, which any archiver does as that begins.
     writer.insist(|work| {
@@ -86,6 +77,47 @@ pub fn expire(place: Place, before: UnixTime, limits: Limits) -> Result<usize> {
     })?;
     writer.insist(|work| if work.manifest.archivers.is_empty() { work.sweep() } else { Ok(()) })?;
     Ok(count)
+}
+
+impl Writer {
+    /// Takes all that is from before the horizon out of the files. Returns how many published files went.
+    fn remove_expired(&self) -> Result<usize> {
+        self.publish_coverage()?;
+        self.insist(|work| work.publish_all())?;
+        // In this order, no file is listed that came after the horizon was lifted.
+        let (files, present) = (published::ever(&self.place)?, published::list(&self.place)?);
+        let digests = Vec::from_iter(digests::list(&self.place)?);
+        let horizon = self.refresh()?.horizon;
+        let day = &*day_of(horizon);
+        if day_of(UnixTime(horizon.0.saturating_sub(1))) == day {
+            for file in files.iter().filter(|file| folder_of(&file.name) == day) {
+                self.insist(|work| work.sift(file))?;
+            }
+        }
+        while self.insist(|work| work.prune_next())? {}
+        let is_old = |name: &String| folder_of(name) < day;
+        let old_digests = digests.into_iter().filter(|(_, file)| is_old(file)).map(|(name, _)| name);
+        let mut old = files.into_iter().map(|file| file.name).filter(is_old).chain(old_digests);
+        old.try_for_each(|name| self.place.remove(&name))?;
+        Ok(present.iter().filter(|file| is_old(&file.name)).count())
+    }
+
+    /// Fails unless a new change of this `time` would be kept. It then lifts the horizon, so that the next term's work succeeds.
+    pub(super) fn make_room_at(&self, time: UnixTime) -> Result<()> {
+        let horizon = self.head().horizon;
+        if time >= horizon {
+            return Ok(());
+        }
+        let _alone = self.lifting.lock().unwrap();
+        if self.refresh()?.horizon == horizon {
+            tracing::info!("ledger time has gone back to {}, behind the archive's expiry", format_time(time));
+            // The expiry may have been interrupted.
+            self.remove_expired()?;
+            let lift = |it: &mut Manifest| Ok((it.horizon == horizon).then(|| it.lift_horizon()).is_some());
+            self.insist(|work| work.commit(lift))?;
+        }
+        Err(ArchiveError::Overtaken)
+    }
 }
 
 impl Work<'_> {

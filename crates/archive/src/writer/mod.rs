@@ -87,6 +87,8 @@ pub struct Writer {
     /// The names of some files that it has found to be so.
     broken: Mutex<BTreeSet<String>>,
     counts: Mutex<Counts>,
+    /// Held by the one thread that lifts the horizon.
+    lifting: Mutex<()>,
     exceptions: AtomicU64,
 }
 
@@ -139,7 +141,8 @@ impl Writer {
         if !is_marked {
             manifest::mark(&place)?;
         }
-        let (rounds, is_cut_off, superseded, suspects, broken, counts, exceptions) = Default::default();
+        let (rounds, is_cut_off, superseded, suspects, broken, counts, lifting, exceptions) =
+            Default::default();
         Ok(Self {
             place,
             limits,
@@ -152,6 +155,7 @@ impl Writer {
             suspects,
             broken,
             counts,
+            lifting,
             exceptions,
         })
     }

@@ -75,6 +75,7 @@ impl Work<'_> {
             manifest.add_children(&born);
             (manifest.origins, manifest.forebears, manifest.given_up) = (origins, forebears, given_up);
             (manifest.generation, manifest.losses, manifest.is_rewound) = (generation, losses, false);
+            manifest.shard_gaps = after.shard_gaps.clone();
             Ok(true)
         })
         .map(drop)

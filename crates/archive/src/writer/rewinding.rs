@@ -15,7 +15,8 @@ use crate::manifest::{Loss, Manifest, Track};
 use crate::{BackupHistory, Result, notice};
 
 impl Writer {
-    /// The place of the backup that `restored` comes from, if that has changes which only [`rewind`](Self::rewind) makes room for.
+    /// The place of the backup that `restored` comes from, if that may have changes which the archive lacks. The restore may have failed
+    /// to add them, or only [`rewind`](Self::rewind) makes room for them.
     pub fn needed_backup(&self, restored: ClusterId, sources: &Sources) -> Result<Option<String>> {
         let manifest = self.refresh()?;
         if manifest.cluster == restored || manifest.is_blank() {
@@ -23,7 +24,9 @@ impl Writer {
         }
         let backup = notice::history_of(&self.place, origin_of(sources)?)?;
         Ok(backup
-            .filter(|it| manifest.is_rewound || rewound(&manifest, it, &[]).is_some())
+            .filter(|it| {
+                manifest.is_rewound || ends_before(&manifest, it) || rewound(&manifest, it, &[]).is_some()
+            })
             .and_then(|it| it.place))
     }
 
@@ -36,6 +39,13 @@ impl Writer {
         };
         self.insist(|work| work.commit(edit)).map(drop)
     }
+}
+
+/// Whether the archive is of the backup's cluster, and ends before some change that the `backup` may have.
+fn ends_before(manifest: &Manifest, backup: &BackupHistory) -> bool {
+    manifest.cluster == backup.cluster
+        && manifest.progress().slot < backup.unchanged_after.unwrap_or(backup.slot)
+        && !has_every_entry(manifest, backup)
 }
 
 /// How one shard's track compares with a backup's log.

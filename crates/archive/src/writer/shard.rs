@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 use std::{mem, thread};
 
 use client::feed::{Change, FeedError, ShardReader, Sources};
@@ -168,7 +168,8 @@ impl ShardFollower {
                 (needed, asked_at) = (needed.max(self.track.slot.next()), Instant::now());
             }
             let (blocks, mut step) = (reader.read(needed)?, self.next_step());
-            blocks.last().map_or(Ok(()), |block| self.writer.prepare_for(block, self.term))?;
+            let mut ends = blocks.first().into_iter().chain(blocks.last());
+            ends.try_for_each(|block| self.writer.prepare_for(block, self.term))?;
             let mut unborn = self.unborn();
             for (index, block) in blocks.iter().enumerate() {
                 if expected.take().is_some_and(|first| first != block.head.branch_first) {
@@ -214,9 +215,17 @@ impl ShardFollower {
             block.decode(&mut step.changes).map_err(FeedError::from)?;
         }
         track.lineage.reach(head.branch());
+        if track.time == UnixTime(0) {
+            // This block does not follow from the one in which a gap was last seen.
+            step.clock_gaps.note(&head, track.clock_gap.take());
+        }
         (track.slot, track.time) = (head.point.slot, head.time);
+        track.clock_gap_since =
+            step.shard_gaps.note(step.shard, &head, track.clock_gap, track.clock_gap_since);
         track.clock_gap = step.clock_gaps.note(&head, track.clock_gap);
-        track.gapless_since.get_or_insert(head.time);
+        // Whatever it lacks came before this block, also if ledger time has been taken back since.
+        let next = head.time + Duration::from_micros(1);
+        track.gapless_since = Some(track.gapless_since.map_or(head.time, |since| since.min(next)));
         Ok(())
     }
 
@@ -277,8 +286,9 @@ impl ShardFollower {
 }
 
 impl Writer {
-    /// Raises the archive's format if `block` needs that, before any file has its changes.
+    /// Raises the archive's format or lifts its horizon if `block` needs that, before any file has its changes.
     pub(super) fn prepare_for(&self, block: &Block, term: u64) -> Result<()> {
+        self.make_room_at(block.head.time)?;
         if block.head.newest_id_millis.is_some() && !self.head().has_wall() {
             self.commit(term, |manifest| Ok(manifest.take_up_wall()))?;
         }

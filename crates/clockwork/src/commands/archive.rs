@@ -106,6 +106,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     });
     if let Some(backup) = args.open_backup(&writer, &cluster, &sources)? {
         backup.make_room(&writer, cluster.id)?;
+        if !args.accept_gap {
+            backup.fill(&place).context(
+                "the archive lacks changes that only the backup has, and they could not be added; run this again, or add \
+                 --accept-gap to go on without them",
+            )?;
+        }
         notice_of(&backup, &cluster, &place)?.post(&place)?;
     }
     if let Some(address) = args.metrics {

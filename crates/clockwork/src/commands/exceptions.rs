@@ -3,26 +3,26 @@
 use std::collections::BTreeMap;
 use std::num::NonZero;
 use std::process::ExitCode;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use admin::bulk::Sender;
-use admin::exceptions::{
-    Case, Cases, Unconfirmed, await_archive, explain, option, tell_of_linked_cards, unconfirmed,
-};
-use anyhow::Context;
+use admin::exceptions::{Case, Cases, Unconfirmed, explain, option, tell_of_linked_cards, unconfirmed};
+use anyhow::{Context, ensure};
 use archive::{Archive, Place, format_time, parse_time};
+use client::{Client, Options, Reply};
 use config::Cluster;
 use serde::Serialize;
 use serde_json::{Serializer, json};
-use types::{Annotations, Currency, Exception, Outcome, RequestId, UnixTime};
+use types::{AccountId, Annotations, Currency, Exception, Lineage, Outcome, RequestId, UnixTime};
 
 use super::feed::lines::Exact;
-use super::request::connect_for_a_file;
+use super::request::{connect_for_a_file, endpoints_for_a_file};
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, table};
 
 /// How long a person waits for the archive to have what has just happened.
 const TIME_TO_CATCH_UP: Duration = Duration::from_secs(10);
+const BETWEEN_READS: Duration = Duration::from_millis(100);
 /// Requests a second, for the commands about exceptions.
 pub const RATE: NonZero<u32> = NonZero::new(100_000).unwrap();
 
@@ -108,21 +108,50 @@ struct Total<'a> {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
-    let reached = await_archive(&archive, TIME_TO_CATCH_UP)?;
-    let through = reached.unwrap_or_else(|through| {
-        tracing::warn!("the archive ends at {}; see that `clockwork archive` runs", format_time(through));
-        through
-    });
+    match await_every_answer(&cluster, &archive) {
+        Ok(()) => list(args, &cluster, &archive, true).map(|()| ExitCode::SUCCESS),
+        Err(error) => {
+            // A person still gets what is known, which a program might take for all.
+            if !args.json {
+                list(args, &cluster, &archive, false)?;
+            }
+            Err(error.context(
+                "the list may lack the newest, as the archive is not known to have all that was answered",
+            ))
+        }
+    }
+}
+
+/// Positions follow real time across shards too, so a read of any account comes after every answer.
+fn await_every_answer(cluster: &Cluster, archive: &Archive) -> anyhow::Result<()> {
+    let client =
+        Client::connect_within(endpoints_for_a_file(cluster)?, Options::default(), TIME_TO_CATCH_UP)?;
+    let began = Instant::now();
+    loop {
+        match client.send(Lineage::request(AccountId(0))).wait() {
+            Reply::Decided(read) => return Ok(archive.wait_for(read.position.slot, TIME_TO_CATCH_UP)?),
+            reply => ensure!(
+                began.elapsed() < TIME_TO_CATCH_UP,
+                "a read is {}; see `clockwork status`",
+                reply.outcome()
+            ),
+        }
+        std::thread::sleep(BETWEEN_READS);
+    }
+}
+
+fn list(args: &Args, cluster: &Cluster, archive: &Archive, is_current: bool) -> anyhow::Result<()> {
+    let through = archive.reached_wall()?;
     let since = archive.read(|view| view.coverage()).ok().and_then(|coverage| coverage.since);
     if let Some(days) = args.unconfirmed {
         let until = UnixTime((through.0 + 1).saturating_sub(u64::from(days) * 86_400_000_000_000));
-        let postings = unconfirmed(&archive, args.from.unwrap_or_default()..until)?;
+        let postings = unconfirmed(archive, args.from.unwrap_or_default()..until)?;
         args.show("unconfirmed", &Vec::from_iter(postings.iter().map(Item::of_posting)), since, through);
-        return Ok(ExitCode::SUCCESS);
+        return Ok(());
     }
-    let cases = Cases::read(&archive, || Books::sender(&cluster, RATE))?;
+    let cases = Cases::read(archive, || Books::sender(cluster, RATE))?;
     let open = cases.open();
-    let dismissed = cases.dismissed_before(&archive, || Books::sender(&cluster, RATE))?;
+    let dismissed = cases.dismissed_before(archive, || Books::sender(cluster, RATE))?;
     let items = open.iter().map(|case| Item::of_case(case, dismissed.contains(&case.key)));
     args.show("exceptions", &Vec::from_iter(items), since, through);
     if !args.json {
@@ -131,13 +160,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         reasons.into_iter().map(Outcome).for_each(|reason| say!("{reason}: {}.", explain(reason)));
     }
     // An archiver cannot read cards, so only this ends its alert for a card that has been linked.
-    if reached.is_ok()
+    if is_current
         && cases.has_closed_unseen()
-        && let Err(error) = tell_of_linked_cards(&archive, || Books::sender(&cluster, RATE))
+        && let Err(error) = tell_of_linked_cards(archive, || Books::sender(cluster, RATE))
     {
         tracing::warn!("the archivers still count some closed exceptions: {error:#}");
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(())
 }
 
 impl Args {

@@ -54,9 +54,9 @@ pub struct Args {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let archive = Archive::at(args.cluster.archive(args.archive.as_ref(), "--archive")?);
-    args.through.map(|through| archive.wait_for(through.slot)).transpose()?;
-    let is_confirmed = ask_cluster_about(&archive, &args.cluster)?;
     let account = args.account.map(AccountId);
+    args.through.map(|through| archive.wait_for_answer(through.slot, account)).transpose()?;
+    let is_confirmed = ask_cluster_about(&archive, &args.cluster)?;
     if let Some(id) = args.id {
         let (changes, coverage) = archive.read(|view| {
             let (coverage, mut changes) = (view.coverage()?, Vec::new());

@@ -266,8 +266,8 @@ fn parse_time(text: &str) -> Result<UnixTime, &'static str> {
 }
 
 impl Paging {
-    /// The query, and the slot that the archive must have reached.
-    fn parse(text: &str) -> Result<(Query, Option<Slot>), Problem> {
+    /// The query, and whether it waits for the archive.
+    fn parse(text: &str) -> Result<(Query, bool), Problem> {
         let Self { from, until, before, through, limit } =
             serde_urlencoded::from_str(text).map_err(|error| Problem::malformed("query", error))?;
         let time = |name, text: Option<String>| {
@@ -275,15 +275,11 @@ impl Paging {
         };
         let before = before.map(|text| text.parse::<FeedPosition>()).transpose();
         let before = before.map_err(|_| Problem::malformed("before", "give the `next` of a page"))?;
-        let through = through.map(|text| match text.as_str() {
-            "now" => Ok(Slot::NEVER),
-            _ => text.parse().map(|it: FeedPosition| it.slot),
-        });
-        let through = through.transpose();
-        let through =
-            through.map_err(|_| Problem::malformed("through", "give the `slot` of an answer, or `now`"))?;
+        if through.as_ref().is_some_and(|text| text != "now" && text.parse::<FeedPosition>().is_err()) {
+            return Err(Problem::malformed("through", "give the `slot` of an answer, or `now`"));
+        }
         let query = Query::new(time("from", from)?, time("until", until)?, before, limit);
-        Ok((query.map_err(|advice| Problem::malformed("limit", advice))?, through))
+        Ok((query.map_err(|advice| Problem::malformed("limit", advice))?, through.is_some()))
     }
 }
 
@@ -420,13 +416,11 @@ async fn list_transactions(
     Account(account): Account,
     _: NoBody,
 ) -> Result<Json<Transactions>, Problem> {
-    let (query, through) = Paging::parse(&text)?;
+    let (query, waits) = Paging::parse(&text)?;
     let archive = archive_for(&caller, Kind::READ_STATEMENT)?;
     let account = AccountId(account);
-    let through = match through {
-        Some(slot) => present_slot(&caller, account).await?.min(slot),
-        None => Slot(0),
-    };
+    // A transfer's answer has the slot of its debit, and only the present is sure to be after its credit.
+    let through = if waits { present_slot(&caller, account).await? } else { Slot(0) };
     let list = move |view: &View, coverage: archive::Coverage| {
         let page = (coverage.through.slot >= through).then(|| view.transactions(account, &query, coverage));
         Ok((page.transpose()?, coverage))

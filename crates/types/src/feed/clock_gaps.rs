@@ -3,7 +3,8 @@
 //! Two things that are otherwise safe to assume fail then. A record's ledger time may not be when it happened, and its ID may be from long after
 //! that time. Neither shows in the records that are left once some have expired or were missed.
 //!
-//! Nothing here belongs to one shard, so splits, restores and losses need no care. What any shard has shown counts for all.
+//! Nothing here belongs to one shard: what any has shown counts for all. That is enough to say which times and IDs are in doubt. Records are
+//! dated by [`ShardGaps`](super::ShardGaps), and by these only where release 0.5 has archived them, or reads them.
 
 use std::time::Duration;
 
@@ -16,9 +17,9 @@ use crate::{Clocks, RequestId, SECONDS_IN_A_DAY, Slot, UnixTime};
 const MOST_GAPS: usize = 1_024;
 
 /// A gap keeps no more outages than this.
-const MOST_OUTAGES: usize = 16;
+pub(super) const MOST_OUTAGES: usize = 16;
 /// Clocks that come back by no more than this were corrected, and had not leapt.
-const CORRECTION: Duration = Duration::from_secs(60);
+pub(super) const CORRECTION: Duration = Duration::from_secs(60);
 
 /// The ledger times in which some shard's differed from the wall clocks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,24 +37,34 @@ impl ClockGap {
     pub fn has(&self, time: UnixTime) -> bool {
         (self.first..=self.last).contains(&time)
     }
+
+    pub(super) fn is_within_a_day(&self) -> bool {
+        let day = |time: UnixTime| time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
+        day(self.first) == day(self.last)
+    }
 }
 
 /// A change of epoch within a gap, across which the wall clocks moved against ledger time. The true time can run away from ledger time
 /// only while a shard stands still, so some of the gap's jump may be owed only to the records after this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-struct Outage {
+pub(super) struct Outage {
     /// The ledger time before it, and the first slot after it.
-    time: UnixTime,
-    slot: Slot,
+    pub time: UnixTime,
+    pub slot: Slot,
     /// How far the wall clocks were ahead as the gap opened, before the outage, and after it.
-    at_first: Duration,
-    before: Duration,
-    after: Duration,
+    pub at_first: Duration,
+    pub before: Duration,
+    pub after: Duration,
 }
 
 impl Outage {
+    pub fn if_clocks_moved(self) -> Option<Self> {
+        (self.after > self.before + Clocks::LONGEST_STEP || self.after + CORRECTION < self.before)
+            .then_some(self)
+    }
+
     /// How much of the gap's `jump` the records before it are owed.
-    fn share_of(&self, jump: Duration) -> Duration {
+    pub fn share_of(&self, jump: Duration) -> Duration {
         let is_borne_out = |lead: Duration| lead <= jump + CORRECTION;
         match self.after.checked_sub(self.before) {
             // It lasted as long as the clocks say, unless they leapt during it.
@@ -118,35 +129,48 @@ pub struct OpenGap {
     at_first: Duration,
 }
 
-impl ClockGaps {
-    /// Takes in a shard's next block, given what was `open` in the one before. Returns what is open now.
-    pub fn note(&mut self, head: &BlockHeader, open: Option<OpenGap>) -> Option<OpenGap> {
-        let &BlockHeader { time, wall, newest_id_millis, .. } = head;
-        if let Some(newest) = newest_id_millis.filter(|&it| it > time.millis() + RequestId::MOST_MILLIS_AHEAD)
-        {
-            let last = UnixTime(newest.saturating_mul(1_000_000));
-            self.early_ids.add(ClockGap { first: time, last, jump: Duration::ZERO });
-        }
+/// What one block shows of its shard's gap.
+pub(super) struct Sighting {
+    pub gap: ClockGap,
+    pub outage: Option<Outage>,
+    pub at_first: Duration,
+    /// `None` if this block closes it.
+    pub open: Option<OpenGap>,
+}
+
+impl Sighting {
+    /// `None` if no gap is open in this block, and none was `open` in the one before.
+    pub fn of(head: &BlockHeader, open: Option<OpenGap>) -> Option<Self> {
+        let &BlockHeader { time, wall, .. } = head;
         // An accepted loss may have taken the shard back to before the gap.
         let first = open.map(|it| it.first.min(time)).or((wall != time).then_some(time))?;
         let has_followed = |it: &OpenGap| time >= it.wall || time - it.time > Clocks::LONGEST_STEP;
         let jump =
             open.filter(|it| wall == time && has_followed(it)).map_or(Duration::ZERO, |it| time - it.time);
-        self.gaps.add(ClockGap { first, last: time, jump });
         let (branch, at_first) = (head.branch_first.slot, open.map_or(wall - time, |it| it.at_first));
-        if let Some(open) = open.filter(|it| it.branch != branch) {
+        let outage = open.filter(|it| it.branch != branch).and_then(|open| {
             let (before, after) = (open.wall - open.time, wall - open.time);
-            if after > before + Clocks::LONGEST_STEP || after + CORRECTION < before {
-                self.add_outage(Outage {
-                    time: open.time.min(time),
-                    slot: head.point.slot,
-                    at_first,
-                    before,
-                    after,
-                });
-            }
+            Outage { time: open.time.min(time), slot: head.point.slot, at_first, before, after }
+                .if_clocks_moved()
+        });
+        let open = (wall != time).then_some(OpenGap { first, time, wall, branch, at_first });
+        Some(Self { gap: ClockGap { first, last: time, jump }, outage, at_first, open })
+    }
+}
+
+impl ClockGaps {
+    /// Takes in a shard's next block, given what was `open` in the one before. Returns what is open now.
+    pub fn note(&mut self, head: &BlockHeader, open: Option<OpenGap>) -> Option<OpenGap> {
+        let &BlockHeader { time, newest_id_millis, .. } = head;
+        if let Some(newest) = newest_id_millis.filter(|&it| it > time.millis() + RequestId::MOST_MILLIS_AHEAD)
+        {
+            let last = UnixTime(newest.saturating_mul(1_000_000));
+            self.early_ids.add(ClockGap { first: time, last, jump: Duration::ZERO });
         }
-        (wall != time).then_some(OpenGap { first, time, wall, branch, at_first })
+        let Sighting { gap, outage, open, .. } = Sighting::of(head, open)?;
+        self.gaps.add(gap);
+        outage.into_iter().for_each(|it| self.add_outage(it));
+        open
     }
 
     /// Every shard that was down tells of it.
@@ -165,15 +189,21 @@ impl ClockGaps {
         other.early_ids.0.iter().for_each(|&it| self.early_ids.add(it));
         other.gaps.0.iter().for_each(|&it| self.gaps.add(it));
         other.outages.iter().for_each(|&it| self.add_outage(it));
-        let day = |time: UnixTime| time.millis() / 1_000 / u64::from(SECONDS_IN_A_DAY);
         let gaps = &mut self.gaps.0;
         while gaps.len() > MOST_GAPS
-            && let within_a_day = (0..gaps.len() / 2).filter(|&at| day(gaps[at].first) == day(gaps[at].last))
+            && let within_a_day = (0..gaps.len() / 2).filter(|&at| gaps[at].is_within_a_day())
             && let Some(shortest) = within_a_day.min_by_key(|&at| gaps[at].last - gaps[at].first)
         {
             let gone = gaps.remove(shortest);
             self.outages.retain(|it| !gone.has(it.time));
         }
+    }
+
+    /// Forgets what lies after the `latest` time of any shard. Only a history that has been given up can have shown that.
+    pub fn end_at(&mut self, latest: UnixTime) {
+        self.gaps.0.retain(|gap| gap.first <= latest);
+        self.gaps.0.last_mut().into_iter().for_each(|gap| gap.last = gap.last.min(latest));
+        self.outages.retain(|outage| outage.time <= latest);
     }
 
     /// No ID from after this Unix millisecond was decided before the ledger time `since`.
@@ -194,6 +224,12 @@ impl ClockGaps {
                 .map(|gap| (ClockGap { jump: outage.share_of(gap.jump), ..gap }, outage.slot))
         });
         self.gaps.0.iter().map(|&gap| (gap, Slot::NEVER)).chain(shortened)
+    }
+
+    /// When a record in `slot` with this ledger `time` and `wall` is settled.
+    pub fn date(&self, slot: Slot, time: UnixTime, wall: UnixTime) -> UnixTime {
+        let datings = self.datings().filter(|&(gap, end)| wall > time && gap.has(time) && slot < end);
+        datings.map(|(gap, _)| wall.min(time + gap.jump).min(gap.last)).min().unwrap_or(time)
     }
 
     /// The gap that includes this ledger time. What is dated within it is known only once all of it is.

@@ -6,6 +6,7 @@ mod change;
 mod clock_gaps;
 mod detail;
 mod ranges;
+mod shard_gaps;
 
 pub use block::{Block, BlockHeader, BlockWriter};
 pub use call::{Call, Children, Frontier, Page, Reach, Reply, Scrubbed, ShardCall};
@@ -13,3 +14,4 @@ pub use change::{Change, FeedPosition};
 pub use clock_gaps::{ClockGap, ClockGaps, OpenGap};
 pub use detail::Detail;
 pub use ranges::{Ranges, Run};
+pub use shard_gaps::{Dating, ShardGaps};

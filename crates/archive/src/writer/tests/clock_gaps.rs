@@ -91,6 +91,7 @@ fn no_day_closes_while_a_gap_is_open_and_records_keep_their_wall_time() {
 fn its_silence_means_nothing_for_an_id_that_may_have_been_decided_long_before_its_time_and_has_expired() {
     let (mut rig, newest) = (finalized(), FIRST_SLOT + HOUR.as_millis() as u64);
     rig.add_ahead(HOUR, newest);
+    // Release 0.5 does not note which early IDs it lets expire.
     let horizon = rig.add_ahead(Duration::ZERO, newest);
     rig.edit(|manifest| manifest.horizon = horizon);
     let coverage = rig.archive().read(|view| view.coverage()).unwrap();
@@ -99,6 +100,26 @@ fn its_silence_means_nothing_for_an_id_that_may_have_been_decided_long_before_it
         [true, false]
     );
     assert_eq!(rig.published_coverage()["newest_missed_id_millis"], json!(newest));
+}
+
+#[test]
+fn an_expiry_casts_doubt_only_on_the_early_ids_that_it_has_taken() {
+    let (mut rig, day) = (finalized(), 24 * HOUR.as_millis() as u64);
+    let leaps = [200, 30].map(|days| FIRST_SLOT + days * day);
+    for leap in leaps {
+        let mut step = rig.step(SHARDS[0], 20);
+        step.changes.iter_mut().for_each(|change| change.id = RequestId::new(leap, change.id.0 as u64 as _));
+        rig.work().add(stage(&rig.work(), [step])).unwrap();
+        rig.add_ahead(Duration::ZERO, leaps[0]);
+        rig.slots = rig.slots.map(|slot| slot + day);
+        let horizon = rig.add_ahead(Duration::ZERO, leaps[0]);
+        expire(rig.place(), horizon, rig.limits).unwrap();
+    }
+    let (coverage, now) = (rig.archive().read(|view| view.coverage()).unwrap(), rig.slots[0]);
+    let is_in_doubt = |millis| coverage.begins_too_late_for(RequestId::new(millis, 0));
+    assert_eq!([now, leaps[0], leaps[1]].map(is_in_doubt), [true; 3]);
+    assert_eq!([now + day, leaps[1] + 1, leaps[0] - 1].map(is_in_doubt), [false; 3]);
+    assert_eq!(rig.published_coverage()["missed_id_millis"][2], json!([leaps[0], leaps[0]]));
 }
 
 #[test]

@@ -267,6 +267,29 @@ fn what_has_expired_is_in_no_file_and_no_answer_and_the_coverage_says_so() {
 }
 
 #[test]
+fn an_expiry_takes_no_change_that_comes_after_a_loss_has_taken_ledger_time_behind_it() {
+    for (shard, is_interrupted) in [(None, false), (None, true), (Some(SHARDS[1]), true)] {
+        let mut rig = Rig::new(8, 150);
+        (0..40).for_each(|_| rig.feed(2));
+        let (kept, horizon) = (rig.expected[20].position.slot, rig.expected[100].time);
+        rig.edit(|manifest| manifest.horizon = horizon);
+        if !is_interrupted {
+            expire(rig.place(), horizon, rig.limits).unwrap();
+        }
+        rig.expected.retain(|change| change.time >= horizon);
+        rig.give_up(shard, kept);
+        rig.work().repair().unwrap();
+        let time = UnixTime(kept.0 * 1_000_000);
+        assert!(matches!(rig.writer.make_room_at(time), Err(ArchiveError::Overtaken)));
+        rig.writer.make_room_at(time).unwrap();
+        (0..10).for_each(|_| rig.feed(2));
+        assert!(rig.expected.iter().any(|change| change.time < horizon));
+        assert_eq!(rig.archive().read(|view| view.coverage()).unwrap().since, Some(horizon));
+        rig.check_closed();
+    }
+}
+
+#[test]
 fn an_expiry_does_without_a_published_file_that_was_taken_away() {
     let mut rig = Rig::new(8, 150);
     (0..80).for_each(|_| rig.feed(2));
