@@ -20,6 +20,18 @@ pub enum TrustError {
     /// A file does not contain what it should.
     #[error("cannot use {0}: {1}; replace it with a good copy (SECURITY.md says what it must hold)")]
     Unusable(PathBuf, String),
+    /// The built-in authority's record of a certificate is not what it signed.
+    #[error(
+        "certificate number {1} in {0} is damaged, so its holder could not be revoked; replace the file with a good copy, or that \
+         certificate with the one in its holder's file"
+    )]
+    DamagedRecord(PathBuf, usize),
+    /// Another cluster has taken the place of the one that is gone.
+    #[error(
+        "{1} has taken that cluster's place since, and may have revoked some of its holders; give that one's cluster file \
+         instead. If that cluster never served, or its certificates are lost, remove {0}"
+    )]
+    Succeeded(PathBuf, String),
     /// The certificate is for another cluster.
     #[error("{0} is a certificate of cluster {1}; use one of the cluster that the cluster file names")]
     OtherCluster(PathBuf, ClusterId),

@@ -68,12 +68,12 @@ impl PemFile {
         Ok(sections)
     }
 
-    /// The same, for a file that must hold nothing else. The parser would pass over another kind of section, or one that begins
-    /// on the last line of the one before.
+    /// The same, for a file that must hold nothing else. The parser would pass over another kind of section, one whose first
+    /// line is damaged, or one that begins on the last line of the one before.
     pub(crate) fn nothing_but<T: PemObject>(&self, kind: &str) -> Result<Vec<T>, TrustError> {
         let sections = self.all()?;
-        let begun = str::from_utf8(&self.text).map(|text| text.matches("-----BEGIN").count());
-        if begun == Ok(sections.len()) {
+        let count = |boundary| str::from_utf8(&self.text).map(|text| text.matches(boundary).count());
+        if ["-----BEGIN", "-----END"].into_iter().all(|it| count(it) == Ok(sections.len())) {
             Ok(sections)
         } else {
             Err(self.unusable(format!("a part of it is no {kind} in PEM that begins on a line of its own")))

@@ -26,6 +26,7 @@ mod peer;
 mod policy;
 mod revocations;
 mod session;
+mod signatures;
 mod verifier;
 
 pub use authority::{Authority, DEFAULT_LIFETIME, Issued};

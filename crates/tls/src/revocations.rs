@@ -1,7 +1,8 @@
 //! Which certificates are revoked: every one that is on any list of its issuer.
 //!
 //! The library consults only the first list that names an issuer, so it would miss what a list that was appended revokes. A list
-//! can only shut somebody out, and its file is guarded as the authorities' is. So its signature and dates are not checked.
+//! can only shut somebody out, so it counts whatever its signature and dates are. A wrong signature shows that it may have lost
+//! somebody, so the file is then unfit for a start.
 //!
 //! A copy that fails leaves a file that is empty, or that ends between two lists, and both look sound. So a process adds what it
 //! reads to what it knows, and never takes anything away. One that lets holders in also [keeps](crate::kept) what it knows.
@@ -9,15 +10,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use rustls::pki_types::CertificateRevocationListDer;
+use rustls::pki_types::{CertificateDer, CertificateRevocationListDer};
 use serde::{Deserialize, Serialize};
 use x509_parser::oid_registry::OID_X509_EXT_ISSUER;
-use x509_parser::x509::ReasonCode;
+use x509_parser::x509::{ReasonCode, X509Name};
 
 use crate::files::PemFile;
 use crate::kept::{Kept, KeptFile};
 use crate::names::is_same_name;
-use crate::{Serial, TrustError};
+use crate::{Serial, TrustError, signatures};
 
 /// With this line in `authorities.pem`, a process that has just started can tell that an empty list is a damaged one. Readers of
 /// PEM pass over it.
@@ -63,6 +64,7 @@ impl Lists {
         }
         let read = Revocations::read(&file)?;
         self.add(&read);
+        check_signatures(&file, authorities)?;
         if file.has_line(FIRST_LINE) && !file.has_line(LAST_LINE) {
             return Err(file.unusable("its end is cut off"));
         } else if let Some(serial) = read.lost_of(&self.listed) {
@@ -106,8 +108,21 @@ impl Lists {
     }
 }
 
-fn is_built_in(name: &str) -> bool {
-    matches!(Vec::from_iter(name.split(' '))[..], [BUILT_IN, cluster, "authority", _] if u128::from_str_radix(cluster, 16).is_ok())
+fn check_signatures(file: &PemFile, authorities: &PemFile) -> Result<(), TrustError> {
+    let authorities = authorities.all::<CertificateDer>()?;
+    for der in file.all::<CertificateRevocationListDer>()? {
+        let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
+        if authorities.iter().any(|authority| signatures::is_altered(&list, authority)) {
+            return Err(file.unusable("one of its lists has changed since it was signed"));
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn is_built_in(name: &X509Name) -> bool {
+    name.iter_common_name().filter_map(|it| it.as_str().ok()).any(|name| {
+        matches!(Vec::from_iter(name.split(' '))[..], [BUILT_IN, cluster, "authority", _] if u128::from_str_radix(cluster, 16).is_ok())
+    })
 }
 
 impl Revocations {
@@ -116,7 +131,7 @@ impl Revocations {
         for der in file.nothing_but::<CertificateRevocationListDer>("revocation list")? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
             revocations.dated = revocations.dated.max(Some(list.last_update().timestamp()));
-            if list.issuer().iter_common_name().any(|it| it.as_str().is_ok_and(is_built_in)) {
+            if is_built_in(list.issuer()) {
                 revocations.built_in.insert(list.issuer().as_raw().into());
             }
             let serials = revocations.serials.entry(list.issuer().as_raw().into()).or_default();

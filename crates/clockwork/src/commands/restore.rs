@@ -65,8 +65,8 @@ pub struct Args {
     /// Create the configurations of the new cluster in --cluster, on its voters, which must all run
     #[arg(long, group = "task")]
     configuration: bool,
-    /// Let the gateways and issuers of the cluster with this file keep their certificates. It needs that cluster's certificate folder,
-    /// and is refused while the cluster answers. Without --dir, this is a step of its own for the new cluster in --cluster
+    /// Let the gateways and issuers of the cluster with this file keep their certificates. Give the one that served last. It needs that cluster's
+    /// certificate folder, and is refused while the cluster answers. Without --dir, this is a step of its own for the new cluster in --cluster
     #[arg(long, value_name = "OLD_FILE", conflicts_with_all = ["name", "configuration"])]
     old_cluster_is_gone: Option<PathBuf>,
     /// Give this currency to every account that has none, such as 978 for the euro. With --name, give every node the same
@@ -107,7 +107,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             ),
         )
     } else if let Some(gone) = gone {
-        (Vec::new(), gone.bequeath(&args.cluster.load()?)?)
+        let heir = args.cluster.load()?;
+        (Vec::new(), gone.bequeath(&heir).inspect(|_| gone.point_to(&heir))?)
     } else if args.configuration {
         create_configuration(&backup, &args.cluster.load()?, &args.notice)?;
         (
@@ -181,12 +182,13 @@ impl Args {
         let local = LocalCluster::create(&env::current_exe()?, folder, &layout)?;
         let cluster = local.cluster();
         self.notice.expect_named(cluster, backup.summary().has_archive)?;
-        if let Some(gone) = gone {
+        if let Some(gone) = &gone {
             tracing::info!("{}", gone.bequeath(cluster)?);
         }
         let rebuilt = backup.restore(cluster, grid.nodes(), self.currency, keeps_archive)?;
         self.notice.post_with(cluster, |place| notice_of(backup, cluster, place))?;
         arbiter::initialize_with(cluster, &backup.summary().configurations_for(cluster)?)?;
+        gone.inspect(|it| it.point_to(cluster));
         Ok(rebuilt)
     }
 }

@@ -12,7 +12,7 @@ use tls::Authority;
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(3);
 
-/// The cluster of a backup, none of whose processes answers.
+/// The cluster of a backup, or one that has taken its place since. None of its processes answers.
 pub struct Gone(Cluster);
 
 impl Gone {
@@ -20,8 +20,9 @@ impl Gone {
     pub fn confirm(file: &Path, backup: &Summary) -> anyhow::Result<Self> {
         let old = Cluster::load(file)?;
         ensure!(
-            old.id == backup.cluster,
-            "{} is the file of cluster {}, and the backup is of cluster {}; give that one's file",
+            old.id == backup.cluster || Authority::is_heir_of(&old.certificates.folder, backup.cluster)?,
+            "{} is the file of cluster {}, and the backup is of cluster {}; give that one's file, or that of the last cluster \
+             that has taken its place",
             file.display(),
             old.id,
             backup.cluster
@@ -52,6 +53,17 @@ impl Gone {
         Ok(format!(
             "{kept} gateways and issuers keep their certificates. Each needs the new cluster file, authorities.pem and revoked.pem."
         ))
+    }
+
+    /// Sends later restores on to `heir`, once that exists for good. The old folder may be a copy that cannot be written.
+    pub fn point_to(&self, heir: &Cluster) {
+        let heirs = (&heir.certificates.folder, heir.id);
+        if let Err(error) = Authority::name_successor(heirs, &self.0.certificates.folder) {
+            tracing::warn!(
+                "{error}; give any later restore the new cluster's file with --old-cluster-is-gone, since the old one's \
+                 will lack the revocations from now on"
+            );
+        }
     }
 }
 

@@ -68,10 +68,21 @@ fn gateways_and_issuers_keep_their_certificates_only_if_the_old_cluster_is_gone(
         let inherit = "restore --from ../saved --old-cluster-is-gone ../cluster.toml";
         clockwork(&heir.path().join("next"), inherit).exits(0).says("keep their certificates");
     }
-    let next = Harness::restored(&heir.path().join("next"));
+    let mut next = Harness::restored(&heir.path().join("next"));
     eventually("an answer", || serves(&next, &holder("till")).then_some(()));
     assert!(!serves(&next, &holder("stolen")));
     next.run("certificate revoke till").exits(0);
     eventually("the revocation", || (!serves(&next, &holder("till"))).then_some(()));
     eventually("an answer", || serves(&next, &holder("issuer")).then_some(()));
+
+    // Going back to the first backup takes the revocations of the cluster that served last.
+    next.kill_everything();
+    let again = format!("{} --old-cluster-is-gone", restore("again"));
+    for earlier in ["cluster.toml", "heir/cluster.toml"] {
+        old.run(&format!("{again} {earlier}")).fails_with("has taken that cluster's place since");
+    }
+    old.run(&format!("{again} heir/next/cluster.toml")).exits(0);
+    let again = Harness::restored(&old.path().join("again"));
+    eventually("an answer", || serves(&again, &holder("issuer")).then_some(()));
+    assert!(!serves(&again, &holder("till")) && !serves(&again, &holder("stolen")));
 }

@@ -1,7 +1,8 @@
 //! The built-in authority: it issues and revokes certificates by writing files, and never runs as a process.
 //!
 //! Its folder contains `signers.pem`, its keys with the newest last, `issued.pem`, every certificate that it has made, and
-//! its own `revoked.pem`, in case the shared one is damaged. It has more than one key only while one replaces another. Authorities and lists that an operator
+//! its own `revoked.pem`, in case the shared one is damaged. Once another cluster has taken this one's place, `successor` names it.
+//! It has more than one key only while one replaces another. Authorities and lists that an operator
 //! has added to the shared files are left as they are.
 
 mod signer;
@@ -21,7 +22,7 @@ pub(crate) use self::succession::Succession;
 use crate::files::{PemFile, Readers, replace, section};
 use crate::identity::DOMAIN;
 use crate::revocations::{FIRST_LINE, LAST_LINE, NEVER_EMPTY};
-use crate::{Certificate, Folder, Identity, Role, Serial, TrustError};
+use crate::{Certificate, Folder, Identity, Role, Serial, TrustError, signatures};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -39,7 +40,7 @@ pub struct Issued {
     pub certificate: Certificate,
     /// Whether it is on the revocation list.
     pub is_revoked: bool,
-    /// Whether its holder has been given a later one.
+    /// Whether its holder has been given a later one that is not revoked.
     pub is_superseded: bool,
 }
 
@@ -148,10 +149,12 @@ impl Authority {
     /// Every certificate of the keys that have not been retired, oldest first.
     pub fn issued(&self) -> Vec<Issued> {
         let mut later = BTreeSet::new();
-        let newest_first = self.issued.iter().rev().map(|(certificate, _)| Issued {
-            certificate: certificate.clone(),
-            is_revoked: self.revoked.contains(&certificate.serial),
-            is_superseded: !later.insert(certificate.identity.name()),
+        let newest_first = self.issued.iter().rev().map(|(certificate, _)| {
+            let (name, is_revoked) =
+                (certificate.identity.name(), self.revoked.contains(&certificate.serial));
+            let is_superseded = later.contains(name);
+            later.extend((!is_revoked).then_some(name));
+            Issued { certificate: certificate.clone(), is_revoked, is_superseded }
         });
         let mut issued: Vec<_> = newest_first.collect();
         issued.reverse();
@@ -228,15 +231,27 @@ impl Authority {
         let path = self.own_file(ISSUED);
         let file = PemFile::read(&path)?;
         let succession = Succession::of(&PemFile::read(&self.folder.authorities())?);
-        for der in file.all::<CertificateDer>()? {
-            let certificate =
-                succession.read(&der).ok_or_else(|| file.unusable("a certificate is damaged"))?;
+        for (der, number) in file.nothing_but::<CertificateDer>("certificate")?.into_iter().zip(1..) {
+            let is_sound = |it: &Certificate| {
+                let signer = self.signers.iter().find(|signer| signer.name == it.signer);
+                signer.is_some_and(|signer| signatures::has_signed(&signer.certificate, &der))
+            };
+            let Some(certificate) = succession.read(&der).filter(is_sound) else {
+                return Err(TrustError::DamagedRecord(path, number));
+            };
             if certificate.identity.cluster() != self.cluster {
                 return Err(TrustError::OtherCluster(path, certificate.identity.cluster()));
             }
             self.issued.push((certificate, der));
         }
+        self.sort_issued();
         Ok(())
+    }
+
+    /// Only the newest key signs, and inherited keys count as older than the cluster's own. So a certificate's key says more of its age
+    /// than its place in the file, or a date from some host's clock.
+    fn sort_issued(&mut self) {
+        self.issued.sort_by_key(|(it, _)| self.signers.iter().position(|signer| signer.name == it.signer));
     }
 
     fn read_lists(&mut self) -> Result<(), TrustError> {
@@ -251,7 +266,7 @@ impl Authority {
         self.other_lists.clear();
         for der in file.all::<CertificateRevocationListDer>()? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
-            if self.signers.iter().any(|signer| signer.name == list.issuer().as_raw()) {
+            if self.signers.iter().any(|signer| signatures::is_from(&list, &signer.certificate)) {
                 self.revoked
                     .extend(list.iter_revoked_certificates().map(|it| Serial(it.raw_serial().into())));
             } else {

@@ -2,11 +2,13 @@
 
 mod chains;
 mod changes;
+mod damage;
 mod frames;
 mod gateways;
 mod hostile;
 mod own_authority;
 mod sessions;
+mod succession;
 
 use clockwork_tls::Credentials;
 use clockwork_tls::fixture::pair;
