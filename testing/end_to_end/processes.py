@@ -60,7 +60,8 @@ class Cluster(Launcher):
 
     def start_edge(self, options="", through=()):
         ports = "--http 127.0.0.1:0 --iso8583 127.0.0.1:0 --metrics 127.0.0.1:0"
-        edge = self.start(f"edge {ports} {options}", "trace", through)
+        as_issuer = ["env", f"CLOCKWORK_IDENTITY={self.holder('issuer')}"]
+        edge = self.start(f"edge {ports} {options}", "trace", [*as_issuer, *through])
         edge.monitor = edge.wait_for(r"metrics at http://(\S+)/metrics\n")[1]
         edge.http, edge.iso8583 = edge.wait_for(r"(?s)HTTP at (\S+)\n.*ISO 8583 [^\n]*at (\S+)\n").groups()
         return edge

@@ -340,11 +340,12 @@ def test_outside_a_test_cluster_iso8583_needs_the_key_and_the_archive_and_http_d
     with Cluster(tmp_path, crash_after=5000, spares=1, options="--archive --set card_key=card.key") as cluster:
         kept = re.sub(rf"(?m)^(allow_faults|{missing}) = .*$", "", (tmp_path / "cluster.toml").read_text())
         (tmp_path / "real.toml").write_text(kept)
-        ran = cluster.run("edge --cluster real.toml --iso8583 127.0.0.1:0", check=False)
+        edge = f"edge --cluster real.toml --identity {cluster.holder('issuer')}"
+        ran = cluster.run(f"{edge} --iso8583 127.0.0.1:0", check=False)
         assert (ran.returncode, advice in ran.stderr) == (1, True), ran
-        cluster.start("edge --cluster real.toml --http 127.0.0.1:0").wait_for("Serving HTTP")
+        cluster.start(f"{edge} --http 127.0.0.1:0").wait_for("Serving HTTP")
         given = {"card_key": KEY, "archive": "--archive archive"}[missing]
-        cluster.start(f"edge --cluster real.toml --iso8583 127.0.0.1:0 {given}").wait_for("Serving ISO 8583")
+        cluster.start(f"{edge} --iso8583 127.0.0.1:0 {given}").wait_for("Serving ISO 8583")
 
 
 def spellings(number):

@@ -43,6 +43,15 @@ def test_a_caller_gets_the_lesser_of_its_role_and_the_edges(cluster, card, edge_
     assert (answer["outcome"] == "forbidden") != may_credit
 
 
+def test_an_edge_lets_local_programs_credit_only_if_it_was_given_an_issuers_certificate(cluster, card):
+    for options, statuses in ("", [200, 403]), (f"--identity {cluster.holder('issuer')}", [200, 200]):
+        curl = Curl(cluster.start(f"edge --http 127.0.0.1:0 {options}").wait_for(r"HTTP at (\S+)\n")[1])
+        paths = [f"/v1/accounts/{card}/{it}" for it in ("authorizations", "credits")]
+        assert [curl.call("POST", it, {"amount": 1}, new_key()).status for it in paths] == statuses
+    refusal = cluster.run("edge --tls --http 127.0.0.1:0", check=False)
+    assert (refusal.returncode, "--identity" in refusal.stderr) == (1, True)
+
+
 def test_the_feed_names_the_edge_and_its_caller_for_a_credit_but_not_for_a_payment(tmp_path):
     with Cluster(tmp_path, crash_after=5000) as cluster:
         cluster.run("certificate issue payroll --role issuer")

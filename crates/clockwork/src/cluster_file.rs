@@ -21,6 +21,11 @@ pub struct ClusterFile {
 }
 
 impl ClusterFile {
+    /// Whether the operator has chosen a certificate.
+    pub fn has_identity(&self) -> bool {
+        self.identity.is_some()
+    }
+
     pub fn load(&self) -> Result<Cluster, ConfigError> {
         Ok(Cluster::load(&self.path)?.speaking_as(self.identity.clone()))
     }

@@ -339,7 +339,10 @@ impl LocalCluster {
                 command.args(["archive", "--file-seconds", "5", "--to"]).arg(self.data_dir(process));
                 command.args(is_late.then_some("--accept-gap"))
             }
-            Process::Edge => return self.edge.as_ref().expect("an edge was added").command(binary),
+            Process::Edge => {
+                let issuer = self.cluster.certificates.folder.holder(tls::Role::Issuer.name());
+                return self.edge.as_ref().expect("an edge was added").command(binary, &issuer);
+            }
         };
         command
     }

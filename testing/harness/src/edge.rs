@@ -51,10 +51,10 @@ impl LocalEdge {
         [&self.http, &self.iso8583].iter().all(|it| TcpStream::connect((it.host(), it.port())).is_ok())
     }
 
-    pub(crate) fn command(&self, binary: &Path) -> Command {
+    pub(crate) fn command(&self, binary: &Path, identity: &Path) -> Command {
         let mut command = self.cores.map_or_else(|| Command::new(binary), |cores| confined(binary, cores));
         command.args(["edge", "--http", &self.http.to_string(), "--iso8583", &self.iso8583.to_string()]);
-        command.args(["--metrics", &self.metrics.to_string()]);
+        command.args(["--metrics", &self.metrics.to_string()]).arg("--identity").arg(identity);
         command.args(self.is_secure.then_some("--tls"));
         command.args(self.archive.iter().flat_map(|folder| [Path::new("--archive"), folder]));
         command

@@ -18,12 +18,17 @@ use crate::cluster_file::ClusterFile;
 use crate::output::say;
 use crate::stop::Stop;
 
+const AS_ISSUER: &str = "give it an issuer's certificate with --identity, and add --tls unless every program on this host may \
+                         credit any account";
 const BETWEEN_ATTEMPTS: Duration = Duration::from_secs(1);
 /// How long it waits for a node before it lets callers in without one.
 const FIRST_WAIT: Duration = Duration::from_secs(1);
 
 #[derive(Debug, clap::Args)]
-#[command(after_help = "SIGTERM or Ctrl-C ends it once the requests in flight are answered, within 15 s.")]
+#[command(
+    after_help = "It has the gateway's certificate unless --identity names another. It needs an issuer's to open and credit \
+    accounts, and to use the archive. SIGTERM or Ctrl-C ends it once the requests in flight are answered, within 15 s."
+)]
 #[command(group = clap::ArgGroup::new("listeners").required(true).multiple(true))]
 pub struct Args {
     #[command(flatten)]
@@ -61,7 +66,7 @@ fn parse_address(text: &str) -> anyhow::Result<SocketAddr> {
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let cluster = args.cluster.load()?;
-    let credentials = cluster.credentials_for(Role::Issuer)?.watch()?;
+    let credentials = args.credentials(&cluster)?.watch()?;
     let holder = credentials.identity();
     ensure!(
         matches!(holder.role(), Role::Gateway | Role::Issuer),
@@ -90,10 +95,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
             edge.use_archive(Archive::at(Place::at(place)?).of_cluster(cluster.id).ignoring_notices());
         }
         Some(_) if needs_both || args.archive.is_some() => {
-            bail!("{holder} may not use the archive; use an issuer's certificate");
+            bail!("{holder} may not use the archive; {AS_ISSUER}");
         }
         Some(_) => {
-            tracing::warn!("{holder} may not use the archive, so it refuses lookups and late requests")
+            tracing::warn!(
+                "{holder} may not use the archive, so it refuses lookups and late requests; {AS_ISSUER}"
+            )
         }
         None => ensure!(
             !needs_both,
@@ -133,6 +140,21 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     edge.drain();
     outdated.get().map_or(Ok(()), |&why| Err(why))?;
     Ok(ExitCode::SUCCESS)
+}
+
+impl Args {
+    /// Without TLS every program on the host has the edge's role, so only the operator can choose one that makes money.
+    fn credentials(&self, cluster: &Cluster) -> anyhow::Result<Credentials> {
+        ensure!(
+            self.cluster.has_identity() || !self.tls,
+            "--tls needs the edge's own certificate; make one with `clockwork certificate issue NAME --host HOST`, and give it \
+             with --identity"
+        );
+        let credentials = cluster.credentials_for(Role::Gateway);
+        credentials.context(
+            "cannot use the edge's certificate, which is the gateway's unless --identity names another",
+        )
+    }
 }
 
 /// An edge may start before the nodes, or before their names are published.
