@@ -69,7 +69,7 @@ All 25 targets ran for 120 s each on a busy machine, on 2027-01-10. The slowest 
 | --- | --- | --- |
 | `accounts` | The target counted lines by LF alone, and a file's lines may now end in CR. | The target counts by either. |
 | `payloads` | The target demanded that a router leave every valid request valid. An errand of a transfer is valid, but only nodes send one. | It now demands that no router admits an errand. |
-| `transfer` | A source that forges an entry with a sound digest and more buckets than its shard has stops the joiner, at "a shard never gains a bucket". Release 0.4 has the same assertion. | Nothing. It takes a node's key, with which anything can be forged, and the joiner stops instead of serving. [The input](../data/fuzzing/transfer-entry-with-a-wider-scope) is kept, and the target can find it again. |
+| `transfer` | A source that forges an entry with a sound digest and more buckets than its shard has stops the joiner, at "a shard never gains a bucket". Release 0.4 has the same assertion. | At first nothing, as it takes a node's key. [The node now stops with an error](../bugs/forged-input-panics-or-fills-memory.md). |
 
 ## Not covered
 
@@ -77,4 +77,4 @@ All 25 targets ran for 120 s each on a busy machine, on 2027-01-10. The slowest 
   transfer and the admin calls. What those enums carry is covered.
 - An import's bookmark, which is four fields of JSON, and the reports that `merge` reads.
 - Memory that grows with the *volume* of forged traffic, which no small input can show. A forged member can make a link
-  buffer one message of up to 4 GiB, by sending all of it.
+  buffer one message of up to 64 MiB, by sending all of it.

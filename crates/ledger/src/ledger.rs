@@ -222,7 +222,12 @@ impl Ledger {
 
     /// Whether an `entry` from outside can be the next of its log. It must follow the last, and claim no bucket that has gone.
     pub fn can_go_on_with(&self, entry: &Entry) -> bool {
-        entry.follows(self.newest().end.point) && entry.scope().is_none_or(|it| self.state.can_narrow_to(&it))
+        entry.follows(self.newest().end.point) && !self.lacks_buckets_of(entry)
+    }
+
+    /// Whether `entry` claims a bucket that is not the shard's. Only a forged one can, and it must not be applied.
+    pub fn lacks_buckets_of(&self, entry: &Entry) -> bool {
+        entry.scope().is_some_and(|it| !self.state.can_narrow_to(&it))
     }
 
     fn new_scope_of(&self, entry: &Entry) -> Option<Scope> {

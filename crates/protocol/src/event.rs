@@ -511,6 +511,15 @@ pub enum Fatal {
         /// The last slot in this folder that is known not to be the cluster's.
         slot: Slot,
     },
+    /// An entry with a sound digest claims buckets that the shard does not have.
+    #[error(
+        "the entry of slot {slot} claims accounts of another shard, which no sound node writes; find out whether a node's \
+         key has been stolen, then move this data folder aside and start the node again"
+    )]
+    ForgedEntry {
+        /// The entry's slot.
+        slot: Slot,
+    },
 }
 
 #[cfg(test)]

@@ -6,7 +6,7 @@ use types::planted::Bug;
 use super::{LocalCopy, Node, Replica, Role, ShardState};
 use crate::ordering::pending_results::ResultsOf;
 use crate::ordering::replica::Purpose;
-use crate::{Action, Applied, Now};
+use crate::{Action, Applied, Fatal, Now};
 
 impl Role {
     fn purpose(&self) -> Purpose {
@@ -34,6 +34,10 @@ impl Node {
         let (cx, is_open) = (&mut self.cx, matches!(role, Role::Open(_)));
         replica.settle(cx);
         let run = replica.next_run(cx, role.purpose());
+        if let Some(slot) = run.is_none().then(|| replica.forged_slot()).flatten() {
+            cx.stop(Fatal::ForgedEntry { slot });
+            return false;
+        }
         replica.is_ledger_slow &= run.is_some() || replica.ledger.here().is_none();
         let least_loan_bytes = if replica.is_ledger_slow { 0 } else { cx.config.least_loan_bytes };
         let is_large = run.as_ref().is_some_and(|run| run.bytes() >= least_loan_bytes);

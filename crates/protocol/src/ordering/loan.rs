@@ -30,6 +30,9 @@ impl Run {
     pub fn apply(&self, ledger: &mut Ledger, mut has_time: impl FnMut() -> bool) -> Vec<(Epoch, ResultsOf)> {
         let mut all = Vec::new();
         for entry in &self.entries {
+            if ledger.lacks_buckets_of(entry) {
+                break;
+            }
             let note = |sequencer, results: &[u8]| {
                 all.push((
                     entry.epoch,

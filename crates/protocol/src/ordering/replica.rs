@@ -152,6 +152,12 @@ impl Replica {
         self.log.next_to_settle().is_some()
     }
 
+    /// The slot of the next committed entry, if its ledger can never apply that.
+    pub fn forged_slot(&self) -> Option<Slot> {
+        let ledger = self.ledger.here()?;
+        self.log.next_to_settle().filter(|entry| ledger.lacks_buckets_of(entry)).map(|entry| entry.point.slot)
+    }
+
     /// Whether it is more than a few slots behind with applying what is committed.
     pub fn has_backlog(&self) -> bool {
         self.log
@@ -198,7 +204,7 @@ impl Replica {
         for (index, entry) in self.log.tail().iter().enumerate() {
             bytes += entry.body.len();
             let is_within_bounds = match is_committed {
-                true => entry.point.slot <= self.log.committed().slot,
+                true => entry.point.slot <= self.log.committed().slot && !ledger.lacks_buckets_of(entry),
                 false => {
                     purpose == Purpose::Serving
                         && ledger.can_speculate(entry)

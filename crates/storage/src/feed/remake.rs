@@ -245,7 +245,7 @@ impl<D: Disk> Feed<D> {
         };
         for name in names(folder, &base.entries_prefix())? {
             for entry in checked::read_entries(folder, &format!("{FEED}/{name}"))? {
-                if !entry.follows(ledger.applied()) {
+                if !ledger.can_go_on_with(&entry) {
                     return Err(ReadError::Damage(format!("{name} does not follow the entries before it")));
                 }
                 ledger.apply(&entry, |_, _| {});

@@ -502,13 +502,17 @@ impl<D: Disk> Store<D> {
         }
         // Rule 4: a node stops for a replay that differs, and must leave none of it in the feed.
         let is_trusted = |ledger: &ledger::Ledger| ledger.differs_at() <= self.trust_replay_through;
-        let mut fed = Ok(());
+        let (mut fed, mut forged) = (Ok(()), None);
         let replayed = recovery::replay(
             &file,
             published,
             &self.folder,
             |batch| recovery::note_configuration(&mut configuration, batch),
             |entry| {
+                forged = forged.or(ledger.lacks_buckets_of(&entry).then_some(entry.point.slot));
+                if forged.is_some() {
+                    return;
+                }
                 ledger.apply(&entry, |_, _| {});
                 let commands = entry.frames().flat_map(|(_, commands)| Requests::new(commands)).count();
                 self.replayed_commands.fetch_add(commands as u64, Ordering::Relaxed);
@@ -521,6 +525,11 @@ impl<D: Disk> Store<D> {
             },
         );
         fed?;
+        if let Some(slot) = forged {
+            return Err(ReadError::Damage(format!(
+                "slot {slot} of the log claims accounts of another shard"
+            )));
+        }
         let Replayed { mut log, tail, torn } = replayed?;
         log.rest_from(resting.iter().map(|(position, _)| *position).min());
         if let Some(feed) = self.feed.as_ref().filter(|_| is_trusted(&ledger)) {

@@ -10,6 +10,9 @@ use super::{Closed, Message};
 /// How many closings can wait for their commands. Beyond that the newest stands for those just before it.
 const MAX_WAITING: usize = 64;
 
+/// No message is longer. The commands of a slot take at most 16 MiB, and this is room for the digests of four million entries.
+const MAX_MESSAGE_BYTES: usize = 64 << 20;
+
 /// About what it takes to keep a piece, besides its bytes.
 const PIECE_OVERHEAD_BYTES: usize = 64;
 /// The pieces behind a gap may take so many windows of memory. Only pieces that overlap many times, or that are far
@@ -95,6 +98,9 @@ impl Incoming {
             delivered += length;
         }
         self.ready.drain(..delivered);
+        if self.ready.len() > MAX_MESSAGE_BYTES {
+            return Err(Malformed("a link carries a message that is too long"));
+        }
         while let Some(closed) = self.waiting.pop_front_if(|closed| closed.offset <= self.received) {
             self.closed = self.closed.max(closed.slot);
         }
@@ -109,6 +115,16 @@ fn memory_for(piece: &[u8]) -> usize {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_message_that_never_ends_is_an_error_long_before_its_stated_length() {
+        let (piece, mut incoming) = (vec![0xff; 1 << 20], Incoming::default());
+        let refused = (0..=MAX_MESSAGE_BYTES / piece.len()).any(|_| {
+            incoming.add(incoming.received(), &piece, piece.len());
+            incoming.deliver(|message| panic!("{message:?}")).is_err()
+        });
+        assert!(refused && incoming.ready.len() > MAX_MESSAGE_BYTES);
+    }
 
     #[test]
     fn pieces_at_every_offset_take_little_more_than_the_window_and_the_stream_still_arrives() {
