@@ -26,7 +26,7 @@ Release 0.4 could already carry both in a request and in the feed, but nothing s
 and a list lacks both for the changes of that time. A lookup by ID has them, as the index keeps annotations whole.
 
 No payment is refused over a name's length or characters. One function drops control characters, joins the words with single spaces, and cuts at a character's boundary. Field 43 is read as UTF-8, and a byte that is not becomes U+FFFD. We guess no other encoding.
-[An independent test](../runs/check-of-history.md) found that HTTP refuses a name with half of a surrogate pair. We left that: such a body is no Unicode, the JSON library refuses it, and the error names the field.
+[An independent test](../runs/check-of-history.md) found that HTTP refuses a name with half of a surrogate pair. We left that at first, and [have since mended it](../bugs/broken-character-in-a-name-refuses-a-payment.md).
 The field's name, city and country are not parted, since networks divide its 40 bytes differently.
 
 ## An ID alone

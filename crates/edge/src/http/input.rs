@@ -212,6 +212,10 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     if let Ok(JsonObject(value)) = serde_json::from_slice(body) {
         return if has_fraction(body) { Err(Problem::malformed("body", FRACTION)) } else { Ok(value) };
     }
+    let whole = with_whole_characters(body);
+    if whole.as_bytes() != body {
+        return decode(whole.as_bytes());
+    }
     let mut reader = serde_json::Deserializer::from_slice(body);
     let JsonObject(value) = serde_path_to_error::deserialize(&mut reader).map_err(|error| {
         let path = error.path().to_string();
@@ -219,6 +223,25 @@ pub fn decode<T: DeserializeOwned>(body: &[u8]) -> Result<T, Problem> {
     })?;
     reader.end().map_err(|error| Problem::malformed("body", error))?;
     Ok(value)
+}
+
+/// The same body with U+FFFD for each broken character. A caller that shortens a merchant's name may cut one in two, which is no reason
+/// to refuse a payment. Every other field takes only ASCII, and so still refuses it.
+fn with_whole_characters(body: &[u8]) -> String {
+    let unit = |text: &str| u16::from_str_radix(text.strip_prefix("\\u")?.get(..4)?, 16).ok();
+    let (text, mut whole) = (String::from_utf8_lossy(body), String::new());
+    let mut rest = &*text;
+    while let Some(place) = rest.find('\\') {
+        let (before, escape) = rest.split_at(place);
+        let (length, replacement) = match (unit(escape), escape.get(6..).and_then(unit)) {
+            (Some(0xd800..0xdc00), Some(0xdc00..0xe000)) => (12, None),
+            (Some(0xd800..0xe000), _) => (6, Some("\u{fffd}")),
+            _ => (if escape.starts_with("\\\\") { 2 } else { 1 }, None),
+        };
+        whole.extend([before, replacement.unwrap_or(&escape[..length])]);
+        rest = &escape[length..];
+    }
+    whole + rest
 }
 
 /// A value with named fields. Left to itself, serde would also fill them in order from an array.
