@@ -28,9 +28,36 @@ The refusal shows the row, as the operator must compare it. A card's number keep
 | Warn, as before. | Credits were debited with the exit code 0. |
 | Know more names, such as `debit_credit`. | The next file says `dc`, `sign` or `reversal`. |
 | Demand `type` in every file. | It breaks files that have no other column, and so no doubt. |
-| **Stop until the operator names each unused column.** | Files with types are not affected. |
+| Stop until the operator names each unused column beside a row without `type`. | Release 0.5 did that. A file with types, and both imports, [were still misread](../bugs/files-are-misread-with-only-a-warning.md). |
+| **Stop until the operator names each unused column that has a value, in all three commands.** | One message has all the options to paste, so a file costs one more run. |
 
 The first version looked only for a `type` in the header. A generated variant with that column empty showed that the rule belongs to each row. A column without a name counts once it has a value.
+
+## Lines above the header
+
+| Option | |
+| --- | --- |
+| Recognise rows, and take the rest for titles. | Releases 0.4 and 0.5 did that. Each of four tests found another format: semicolons, spaces, names in front, and then JSON, XML and fixed width. |
+| Refuse every line above the header. | Spreadsheets and reports add titles as a matter of course. |
+| Refuse every line with a digit. | Most titles have a date. |
+| **Pass a line whose digits are all in dates, and have the operator name any other.** | It knows what a title looks like, so an unknown format fails on the safe side. |
+
+A time counts only beside a date, since `7:10` may be an account and an amount. Months are known by their English names alone: a pattern for any word would pass the row `7 Maria 2000`.
+`--ignore-line` has no effect below the header. In a daily job, a footer's number would be a row's on the next day.
+
+## Numbers that a spreadsheet has rounded
+
+A spreadsheet keeps 15 digits. A sound number with k more digits has only zeros there once in 10^k, so the reader adds up k over the different numbers of a column, and refuses it from a sum of 2.
+
+| Option | |
+| --- | --- |
+| Refuse any long number that ends so. | Every file with some tens of accounts of 16 digits would fail. |
+| Refuse a column in which all do. | A file with one sound account would fail one time in ten, and one cell that was typed in again would hide the rest. |
+| Count rows, and not different numbers. | One busy account that ends in 0 would stop every file. |
+| **Bound the chance of the zeros.** | Beside sound numbers, the sum is lowered by the logarithm of the ways to choose the round ones, and by the roundest one, where a counter may have begun. |
+
+The threshold is low because a wrong debit costs more than a second run. By the arithmetic, 1 in 100 sound files with two accounts of 16 digits is refused, and 1 in 1,000 with three. `few_random_columns_are_taken_for_rounded` bounds that for up to 100 rows.
+Amounts and profiles are not judged, since round limits and padding with zeros are usual. A file whose only long number is one account of 16 digits cannot be judged.
 
 ## Card numbers as accounts
 

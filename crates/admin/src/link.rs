@@ -14,8 +14,8 @@ use client::{AccountId, CardId, CardKey, Client, FoundCard, Outcome, wait_for};
 use serde::Serialize;
 
 use crate::bulk::{
-    CardCheck, Columns, Line, LongAccounts, Observer, Pass, ROUNDED, Records, Sender, Settled, Source,
-    is_longest_number,
+    Assurances, CardCheck, Columns, Line, LongAccounts, Observer, Pass, ROUNDED, Records, Screening, Sender,
+    Settled, Source, is_longest_number,
 };
 use crate::exceptions::UnknownCards;
 
@@ -100,12 +100,12 @@ impl<'a, O: Observer> CardFile<'a, O> {
     pub fn check(
         file: &'a Path,
         key: &'a CardKey,
-        card_check: &CardCheck,
+        (given, card_check): (&Assurances, &CardCheck),
         mut sender: Sender,
         mut observer: O,
     ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
-        let (disputed, long_accounts) = survey(&source, &mut observer)?;
+        let (disputed, long_accounts) = survey(&source, given, &mut observer)?;
         long_accounts.ensure_no_cards(card_check, &mut sender)?;
         let mut cards =
             Self { source, key, sender, observer, wrong: HashSet::new(), tally: Tally::default() };
@@ -253,12 +253,17 @@ impl Link {
 }
 
 /// The first pass. It finds the cards that the file gives to several accounts, and takes 16 bytes a row.
-fn survey(source: &Source, observer: &mut impl Observer) -> anyhow::Result<(HashSet<u64>, LongAccounts)> {
+fn survey(
+    source: &Source,
+    given: &Assurances,
+    observer: &mut impl Observer,
+) -> anyhow::Result<(HashSet<u64>, LongAccounts)> {
     let mut records = Records::new(source.open()?, &COLUMNS)?;
     let (mut links, mut long_accounts) = (Vec::new(), LongAccounts::default());
-    observer.passed_over(records.remarks());
+    let mut screening = Screening::new(&records, &["card", "account"], given)?;
     while let Some(line) = records.advance()? {
         records.unended().map(|row| row.ensure_whole(|_, value| is_longest_number(value))).transpose()?;
+        screening.add(&records);
         if let Ok(link) = Link::of(line, &records) {
             links.push((link.number, link.account));
             long_accounts.add(line, link.account);
@@ -267,6 +272,7 @@ fn survey(source: &Source, observer: &mut impl Observer) -> anyhow::Result<(Hash
             observer.advanced(Pass::Reading, source.share(&records));
         }
     }
+    screening.finish(observer)?;
     links.sort_unstable();
     let disputed = links.windows(2).filter(|two| two[0].0 == two[1].0 && two[0].1 != two[1].1);
     Ok((disputed.map(|two| two[0].0).collect(), long_accounts))

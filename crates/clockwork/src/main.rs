@@ -1,6 +1,7 @@
 //! The command line. Each command has a file in `commands`, or a crate of its own.
 
 mod archive_notice;
+mod assurances;
 mod cluster_file;
 mod commands;
 mod feed_survey;

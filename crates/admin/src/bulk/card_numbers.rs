@@ -4,6 +4,7 @@
 //! a card's keyed hash, which settles the matter for a card that is linked. Other cards show only by their form. One number in ten has
 //! a right check digit by chance, so that counts only if most of the column's long numbers have one.
 
+use std::iter;
 use std::ops::RangeInclusive;
 
 use anyhow::bail;
@@ -51,7 +52,10 @@ impl LongAccounts {
     pub fn ensure_no_cards(&self, check: &CardCheck, sender: &mut Sender) -> anyhow::Result<()> {
         let CardCheck::With(key) = check else { return Ok(()) };
         let ids = self.0.iter().flat_map(|&(line, number)| {
-            key.iter().flat_map(move |key| key.card_ids(number)).map(move |id| (line, id))
+            let numbers = iter::once(number).chain(card_rounded_to(number));
+            numbers
+                .flat_map(|number| key.iter().flat_map(move |key| key.card_ids(number)))
+                .map(move |id| (line, id))
         });
         let ids = Vec::from_iter(ids);
         let reads = sender.settle(&ids, |_| 0, |client, _, &(_, id)| client.read_card(id))?;
@@ -78,6 +82,12 @@ fn digits(number: u64) -> u32 {
     number.checked_ilog10().unwrap_or(0) + 1
 }
 
+/// The other card whose number a spreadsheet saves as `number`. It has lost only its check digit, which follows from the rest.
+fn card_rounded_to(number: u64) -> Option<u64> {
+    let is_round = digits(number) == 16 && number.is_multiple_of(10);
+    is_round.then(|| (number + 1..number + 10).find(|&it| has_the_form_of_a_card(it)))?
+}
+
 /// The payment networks' numbers begin with 2 to 6, and end with Luhn's check digit.
 fn has_the_form_of_a_card(number: u64) -> bool {
     let digit = |place| number / 10_u64.pow(place) % 10;
@@ -100,6 +110,12 @@ mod tests {
         assert_eq!(first_card([4111111111111111, 378282246310005, 5105105105105101]), Some(2));
         assert_eq!(first_card([1001, 1002, 5105105105105100, 1003]), Some(4));
         assert_eq!(first_card([6205500000000000004; 8]), Some(2));
+    }
+
+    #[test]
+    fn a_rounded_card_is_known_by_its_other_digits() {
+        let numbers = [4111111111111110, 4111111111111112, 5105105105105100, 411111111111110];
+        assert_eq!(numbers.map(card_rounded_to), [Some(4111111111111111), None, None, None]);
     }
 
     #[test]

@@ -11,9 +11,18 @@ pub(crate) struct Columns {
     pub optional: &'static [&'static str],
 }
 
-/// The places of the columns that no reader uses and that the operator has not named, each with what to call it.
-#[derive(Debug, Default)]
-pub(crate) struct UnusedColumns(pub(super) Vec<(usize, String)>);
+/// A column that no reader uses, and that the operator has not named.
+#[derive(Clone, Debug)]
+pub(super) struct UnusedColumn {
+    pub place: usize,
+    pub has_name: bool,
+    /// What a message calls it.
+    pub shown: String,
+    /// What names it on a command line.
+    pub option: String,
+    /// Whether it may have something to say about a row.
+    pub is_doubtful: bool,
+}
 
 /// A line, read as a header.
 #[derive(Clone, Debug, Default)]
@@ -57,20 +66,29 @@ impl Header {
         self.places.iter().find(|&&(_, known)| known == place).map(|&(column, _)| column)
     }
 
-    /// A column without a name goes by its number, counted from 1.
-    pub fn unused_but(&self, ignored: &[String]) -> anyhow::Result<UnusedColumns> {
+    /// A column whose name no message can repeat goes by its number too, counted from 1.
+    pub fn unused_but(&self, ignored: &[String]) -> anyhow::Result<Vec<UnusedColumn>> {
         // Not by their letters alone, or naming `#` would pass `+/-` too.
         let spelling = |name: &str| name.replace(['_', ' '], "").to_lowercase();
-        let is_ignored = |name: &str| ignored.iter().any(|it| spelling(it) == spelling(name));
+        let is_ignored =
+            |name: &str| !name.is_empty() && ignored.iter().any(|it| spelling(it) == spelling(name));
         if let Some((used, _)) = self.places.iter().find(|&&(_, place)| is_ignored(&self.names[place])) {
             anyhow::bail!("the column `{used}` is used, so it cannot be ignored");
         }
         let places = (0..self.named_width()).filter(|&place| self.column_at(place).is_none());
-        let unused = places.filter_map(|place| match self.names[place].as_str() {
-            "" => Some((place + 1).to_string()).filter(|it| !is_ignored(it)).map(|it| (place, it)),
-            name => (!is_ignored(name)).then(|| (place, quoted(name))),
+        let unused = places.filter_map(|place| {
+            let (name, number) = (&self.names[place], (place + 1).to_string());
+            let handle = if can_be_repeated(name) { name } else { &number };
+            (!is_ignored(name) && !is_ignored(handle)).then(|| UnusedColumn {
+                place,
+                has_name: !name.is_empty(),
+                shown: if name.is_empty() { format!("number {number}") } else { quoted(name) },
+                option: format!("--ignore-column={}", shlex::try_quote(handle).expect("it has no NUL")),
+                // The only row may have run into the header.
+                is_doubtful: looks_like_a_number(name.as_bytes()),
+            })
         });
-        Ok(UnusedColumns(unused.collect()))
+        Ok(unused.collect())
     }
 
     /// Where the columns are in which every row has a number.
@@ -87,11 +105,6 @@ impl Header {
 
     pub fn known_places(&self) -> impl ExactSizeIterator<Item = usize> {
         self.places.iter().map(|&(_, place)| place)
-    }
-
-    /// The named columns that no reader uses, as a message may show them.
-    pub fn unused(&self) -> Vec<String> {
-        self.others().map(quoted).collect()
     }
 
     fn others(&self) -> impl Iterator<Item = &str> {
@@ -131,9 +144,24 @@ impl Header {
     }
 }
 
-/// A line that is taken for the header may have run into the rows, so no message repeats its digits.
+/// A line that is taken for the header may have run into the rows, so no message repeats more digits than `address2` has.
+fn can_be_repeated(name: &str) -> bool {
+    let is_garbled = name.contains(|it: char| it.is_control() || it == char::REPLACEMENT_CHARACTER);
+    let most_digits = if name.starts_with(char::is_alphabetic) { 2 } else { 0 };
+    !name.is_empty() && !is_garbled && name.matches(char::is_numeric).count() <= most_digits
+}
+
 fn quoted(name: &str) -> String {
-    format!("`{}`", name.replace(char::is_numeric, "#").escape_debug())
+    let shown = if can_be_repeated(name) { name.into() } else { name.replace(char::is_numeric, "#") };
+    format!("`{}`", shown.escape_debug())
+}
+
+/// Whether `field` is a number in some spelling, such as `12.50`, `1'250` or `7.4E+22`, and so no column's name.
+pub(super) fn looks_like_a_number(field: &[u8]) -> bool {
+    let is_part = |it: char| matches!(it, '0'..='9' | '+'..='.' | 'E' | '\'') || it.is_whitespace();
+    field.iter().any(u8::is_ascii_digit)
+        && (field.iter().all(u8::is_ascii_digit)
+            || str::from_utf8(field).is_ok_and(|it| it.chars().all(is_part)))
 }
 
 /// `Life cycle`, `life-cycle` and `LifeCycle` are one name.

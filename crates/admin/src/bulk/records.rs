@@ -10,7 +10,8 @@ use std::str::FromStr;
 use anyhow::{Context, bail, ensure};
 use csv_core::{ReadRecordResult, ReaderBuilder, Terminator};
 
-use super::columns::{Columns, Header, UnusedColumns};
+use super::columns::{Columns, Header, looks_like_a_number};
+use super::titles::is_plain_title;
 use super::unended::{Unended, masked};
 
 pub(crate) const SEPARATORS: [u8; 4] = *b",;\t|";
@@ -28,16 +29,6 @@ pub const ROUNDED: &str = "a spreadsheet has rounded a long number, as in 7.4E+2
 
 /// How a number must be written.
 pub const PLAIN: &str = "in the digits 0 to 9, with no point, unit or separator of thousands";
-
-/// Whatever sets its values off, a row has two numbers. Those of a title are a date or a time, so they follow a word, and no space alone parts them.
-fn is_row_of_another_format(line: &[u8]) -> bool {
-    let split = |parts: fn(&u8) -> bool| Vec::from_iter(line.split(parts).filter(|it| !it.is_empty()));
-    let is_number = |value: &&[u8]| value.iter().all(u8::is_ascii_digit);
-    let values = split(|byte| !byte.is_ascii_alphanumeric() && !b"-./".contains(byte));
-    let begins_as_a_row = values.first().is_some_and(|first| first.iter().any(u8::is_ascii_digit));
-    begins_as_a_row && values.into_iter().filter(is_number).count() >= 2
-        || split(u8::is_ascii_whitespace).windows(2).any(|pair| pair.iter().all(is_number))
-}
 
 /// A line of the file, counted from 1 as an editor does.
 #[derive(
@@ -58,7 +49,7 @@ pub struct Records<R> {
     fields: Fields,
     bytes_read: u64,
     header: Header,
-    remarks: Vec<(Line, String)>,
+    titles: Vec<(Line, bool)>,
 }
 
 impl<R: Read> Records<R> {
@@ -77,16 +68,12 @@ impl<R: Read> Records<R> {
             fields: Fields::new(separator),
             bytes_read: 0,
             header,
-            remarks: Vec::new(),
+            titles: Vec::new(),
         };
         while records.read_line()? && records.line < header_line {
             records.pass_title(header_line)?;
         }
         ensure!(records.fields.split(&records.text), "line {} does not end", header_line.0);
-        let others = records.header.unused();
-        if !others.is_empty() {
-            records.remarks.push((header_line, format!("these columns are not used: {}", others.join(", "))));
-        }
         Ok(records)
     }
 
@@ -96,29 +83,25 @@ impl<R: Read> Records<R> {
         if is_whole && self.fields.is_blank() {
             return Ok(());
         }
-        let is_row = |separator| {
-            let mut fields = Fields::new(separator);
-            fields.split(&self.text);
-            let used = self.header.known_places().map(|place| fields.get(place).trim_ascii());
-            let used: Vec<_> = used.filter(|field| !field.is_empty()).collect();
-            let is_number = |field: &[u8]| !field.is_empty() && field.iter().all(u8::is_ascii_digit);
-            // Every row has two numbers, in whatever columns.
-            let numbers = fields.iter().filter(|field| is_number(field.trim_ascii())).count();
-            numbers >= 2 || used.len() >= 2 && used.iter().any(|field| is_number(field))
-        };
+        let required = self.header.required_places();
+        let is_digits = |field: &[u8]| !field.is_empty() && field.iter().all(u8::is_ascii_digit);
         ensure!(
-            !SEPARATORS.into_iter().any(is_row) && !is_row_of_another_format(&self.text),
+            !required.iter().all(|&place| is_digits(self.field_at(place))),
             "line {} looks like a row, but is above the header on line {}; move the header to the top, or if files were joined, give each to a command of its own",
             self.line.0,
             header_line.0
         );
-        self.remarks.push((self.line, "this line is above the header, and is taken for a title".into()));
+        self.titles.push((self.line, is_plain_title(&self.text)));
         Ok(())
     }
 
-    /// What the reader passes over, for the user to see once.
-    pub fn remarks(&self) -> &[(Line, String)] {
-        &self.remarks
+    /// The lines above the header, and whether each can be no row. The first pass over a file must [screen](super::Screening) them.
+    pub(super) fn titles(&self) -> &[(Line, bool)] {
+        &self.titles
+    }
+
+    pub(super) fn header(&self) -> &Header {
+        &self.header
     }
 
     pub fn has_column(&self, name: &str) -> bool {
@@ -145,7 +128,7 @@ impl<R: Read> Records<R> {
             );
             ensure!(
                 !self.may_be_a_header(),
-                "line {line} is no row, and may be a second header or title; {UNJOIN}"
+                "line {line} is no row, and may be a footer, or a second header or title; {UNJOIN}"
             );
             // An amount such as `1,250` moves the fields behind it, so nothing may stand to the right of the last named column.
             let is_beyond = self.fields.iter().skip(named).any(|field| !field.trim_ascii().is_empty());
@@ -175,10 +158,15 @@ impl<R: Read> Records<R> {
         if self.is_ended {
             return None;
         }
+        let column = self.open_column()?;
+        Some(self.as_unended(Some((column, self.field(column).into()))))
+    }
+
+    /// The column with which the present row ends, unless it is unused or a quote closes it.
+    pub(crate) fn open_column(&self) -> Option<&'static str> {
         let place = self.fields.count - 1;
-        let (column, value) = (self.header.column_at(place)?, self.fields.get(place).trim_ascii());
-        let is_closed = self.text.trim_ascii().ends_with(b"\"") && !value.ends_with(b"\"");
-        (!is_closed).then(|| self.as_unended(Some((column, value.into()))))
+        let is_closed = self.text.trim_ascii().ends_with(b"\"") && !self.field_at(place).ends_with(b"\"");
+        self.header.column_at(place).filter(|_| !is_closed)
     }
 
     fn as_unended(&self, last: Option<(&'static str, Vec<u8>)>) -> Unended {
@@ -186,17 +174,6 @@ impl<R: Read> Records<R> {
         let fields = fields.map(|(field, place)| masked(field, self.header.column_at(place) == Some("card")));
         let shown = Vec::from_iter(fields).join(&char::from(self.fields.separator).to_string());
         Unended { line: self.line, shown, last }
-    }
-
-    /// The columns that no reader uses, apart from the `ignored` ones.
-    pub(crate) fn unused_but(&self, ignored: &[String]) -> anyhow::Result<UnusedColumns> {
-        self.header.unused_but(ignored)
-    }
-
-    /// Those of the `columns` in which the present line has something. The header has the names.
-    pub(crate) fn filled<'a>(&self, columns: &'a UnusedColumns) -> Vec<&'a str> {
-        let filled = columns.0.iter().filter(|(place, _)| !self.fields.get(*place).trim_ascii().is_empty());
-        filled.map(|(_, name)| name.as_str()).collect()
     }
 
     /// Takes the next 2,048 lines, or fewer if they are long, for another thread to read.
@@ -215,7 +192,7 @@ impl<R: Read> Records<R> {
             fields: Fields::new(self.fields.separator),
             bytes_read: 0,
             header: self.header.clone(),
-            remarks: Vec::new(),
+            titles: Vec::new(),
         }))
     }
 
@@ -256,7 +233,11 @@ impl<R: Read> Records<R> {
 
     /// A field of the present row. It is empty if the file has no such column.
     pub fn field(&self, name: &str) -> &[u8] {
-        self.header.place_of(name).map_or(&[], |place| self.fields.get(place).trim_ascii())
+        self.header.place_of(name).map_or(&[], |place| self.field_at(place))
+    }
+
+    pub(super) fn field_at(&self, place: usize) -> &[u8] {
+        self.fields.get(place).trim_ascii()
     }
 
     pub fn parse<T: FromStr>(&self, name: &str) -> Option<T> {
@@ -281,13 +262,6 @@ impl<R: Read> Records<R> {
         };
         self.text.contains(&b'+').then(|| columns.iter().copied().find(is_rounded))?
     }
-}
-
-/// Whether `field` is a number in some spelling, such as `12.50` or `7.4E+22`, and so no column's name.
-fn looks_like_a_number(field: &[u8]) -> bool {
-    let field = field.trim_ascii();
-    field.iter().any(u8::is_ascii_digit)
-        && field.iter().all(|byte| matches!(byte, b'0'..=b'9' | b'+'..=b'.' | b' ' | b'E'))
 }
 
 /// Returns the header's line and separator. Failing that, the error is about the line that is most like a header.
@@ -365,8 +339,13 @@ impl Fields {
         (0..self.count).map(|place| self.get(place))
     }
 
+    /// Some programs end a file with Ctrl-Z.
     fn is_blank(&self) -> bool {
-        self.iter().all(|field| field.trim_ascii().is_empty())
+        let is_invisible = |it: char| it.is_whitespace() || it == '\u{1a}';
+        self.iter().all(|field| {
+            !field.iter().any(u8::is_ascii_graphic)
+                && str::from_utf8(field).is_ok_and(|it| it.chars().all(is_invisible))
+        })
     }
 }
 
@@ -404,6 +383,8 @@ mod tests {
             ("account,amount,brand,note\n7,1,MASTERCARD,\"PARAMOUNT, LA\"\n", "2:7:1"),
             ("Monday, January 10, 2027\naccount,amount\n7,1\n", "3:7:1"),
             ("account,amount\n", ""),
+            ("account,amount\n7,1\n\u{a0}\n\u{1a}", "2:7:1"),
+            ("account,amount\n1\u{a0}001,1'250\n", "2:1\\xc2\\xa0001:1\\'250"),
         ] {
             assert_eq!(read(text).unwrap(), rows, "{text:?}");
         }
@@ -476,38 +457,6 @@ mod tests {
     }
 
     #[test]
-    fn a_title_may_have_a_date_and_a_time() {
-        for title in
-            ["Clearing of 10 January 2027", "Exported 2027-01-10 12:30:00", "10.01.2027", "Page 1 of 3"]
-        {
-            let text = format!("{title}\naccount,amount\n8,5\n");
-            assert_eq!(Records::new(text.as_bytes(), &COLUMNS).unwrap().advance().unwrap(), Some(Line(3)));
-        }
-    }
-
-    #[test]
-    fn what_is_passed_over_is_remarked_on() {
-        let records =
-            Records::new(&b"Monday\n\naccount,town,amount,currency,old currency\n"[..], &COLUMNS).unwrap();
-        let [(Line(1), title), (Line(3), columns)] = records.remarks() else { panic!("{records:?}") };
-        assert!(title.contains("title") && columns.ends_with("`town`, `old currency`"));
-    }
-
-    #[test]
-    fn no_message_has_a_number_from_a_row_that_has_run_into_the_header() {
-        for text in [
-            "amount,account\r4111111111111111,1001\n",
-            "amount,account4111111111111111,1001\n",
-            "card,amount,currency4111111111111111,1001\n",
-            "card,amount,4111 1111 1111 1111,1001\n",
-        ] {
-            let records = Records::new(text.as_bytes(), &COLUMNS);
-            let said = records.map_or_else(|error| error.to_string(), |it| it.remarks()[0].1.clone());
-            assert!(said.contains('#') && !said.contains("111") && !said.contains("1001"), "{said}");
-        }
-    }
-
-    #[test]
     fn joined_files_are_refused_however_they_meet() {
         let seconds = [
             "account,amount,note\n8,5,\n",
@@ -549,12 +498,7 @@ mod tests {
             ("account,amount,hodl\n7,1,2\naccount,amount\n", "looks like `hold`"),
             ("account,amount,note\r7,1,\r8,5,\n", "line 1 has a line break of another kind"),
             ("7,100\naccount,amount\n8,5\n", "line 1 looks like a row"),
-            ("7 100\naccount,amount\n8,5\n", "line 1 looks like a row"),
-            ("Name Konto Betrag\nAda 7 100\naccount,amount\n8,5\n", "line 2 looks like a row"),
-            ("Konto:Betrag\n7:100\naccount,amount\n8,5\n", "line 2 looks like a row"),
-            ("=\"7\";=\"100\"\naccount,amount\n8,5\n", "line 1 looks like a row"),
-            ("Name,Ort,Konto,Betrag\nAda,Bonn,7,100\naccount,amount\n8,5\n", "line 2 looks like a row"),
-            ("Konto;Betrag\n7;100\naccount,amount\n8,5\n", "line 2 looks like a row"),
+            ("account,amount\n8,5\n(1 row)\n", "line 3 is no row, and may be a footer"),
             ("account,amount,note\n8,5,Ada, Ltd\n", "line 2 has 4 fields, and the header has 3"),
             ("account,amount,note\n7,1,\"a, b\"\n\n7,1,\"Chez Ada\n8,5,12\"\n", "line 4 does not end"),
             (&format!("account,amount\n7,{}", "1".repeat(2 << 20)), "line 2 has over"),

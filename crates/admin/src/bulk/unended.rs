@@ -30,7 +30,7 @@ impl Unended {
         let doubt = match &self.last {
             Some((column, value)) if is_whole(column, value) => return Ok(()),
             Some((column, _)) => format!("its `{column}` may have lost its end"),
-            None => "it lacks some fields".into(),
+            None => "it is a footer or lacks some fields".into(),
         };
         bail!(
             "nothing was changed, since the file may have been cut short: line {} has no line ending, and {doubt}\n    {}\n\

@@ -1,43 +1,42 @@
-//! What stops a whole file although each of its rows is well formed: a cut in its last line, a column that may mark credits, or cards
-//! under the heading of accounts. `journal/decisions/doubtful-files.md` has the reasons.
+//! What stops a whole clearing file although each of its rows is well formed: a cut in its last line, a trailer in a reference, cards
+//! under the heading of accounts, or whatever [stops any file](Screening). `journal/decisions/doubtful-files.md` has the reasons.
 
 use std::io::Read;
 
-use anyhow::ensure;
 use types::AccountId;
 
+use super::references::References;
 use super::{Flaw, Row, Rows};
-use crate::bulk::{Line, LongAccounts, Observer, UnusedColumns};
+use crate::bulk::{Assurances, Line, LongAccounts, Observer, Screening};
 
-/// What the operator has said about a file.
-#[derive(Clone, Copy, Debug, Default)]
-pub struct Assurances<'a> {
-    /// The sum of its amounts.
-    pub total: Option<u128>,
-    /// Columns that do not bear on money.
-    pub ignored_columns: &'a [String],
-}
+/// The columns that say whose money a row moves, and whether it has been posted before.
+const IDENTIFIERS: [&str; 5] = ["account", "card", "life_cycle", "hold", "reference"];
 
 /// Watches the first pass.
 pub(super) struct Doubts {
+    /// The sum of the amounts, as the operator has given it.
     total: Option<u128>,
-    unused: UnusedColumns,
+    screening: Screening,
+    references: References,
     long_accounts: LongAccounts,
     /// The first line whose merchant is left out, and how many there are.
     without_merchant: Option<(Line, u64)>,
 }
 
 impl Doubts {
-    /// `rows` must still be on the header.
-    pub fn new(rows: &Rows<impl Read>, given: Assurances) -> anyhow::Result<Self> {
-        let unused = rows.records.unused_but(given.ignored_columns)?;
-        let doubts = Self {
-            total: given.total,
-            unused,
+    /// A file without types makes a debit of every row, so the operator must have seen each of its other columns.
+    pub fn new(rows: &Rows<impl Read>, total: Option<u128>, given: &Assurances) -> anyhow::Result<Self> {
+        let mut screening = Screening::new(&rows.records, &IDENTIFIERS, given)?;
+        if !rows.records.has_column("type") {
+            screening.doubt_empty_columns();
+        }
+        Ok(Self {
+            total,
+            screening,
+            references: References::new(),
             long_accounts: LongAccounts::default(),
             without_merchant: None,
-        };
-        doubts.ensure_all_is_used(rows).map(|()| doubts)
+        })
     }
 
     /// Takes the present row, with which the amounts add up to `total`.
@@ -49,18 +48,23 @@ impl Doubts {
         total: u128,
     ) -> anyhow::Result<()> {
         rows.ensure_whole(row.is_some() && self.total == Some(total))?;
+        self.screening.add(&rows.records);
         let Some(row) = row else { return Ok(()) };
+        self.references
+            .add(line, rows.records.field("reference"), || rows.records.open_column() == Some("reference"));
         if !rows.names_cards() {
             self.long_accounts.add(line, AccountId(row.holder));
         }
         if rows.merchant() == Err(Flaw::Merchant) {
             self.without_merchant.get_or_insert((line, 0)).1 += 1;
         }
-        self.ensure_all_is_used(rows)
+        Ok(())
     }
 
     /// Returns the accounts that must yet be compared with the ledger's cards.
-    pub fn finish(self, observer: &mut impl Observer) -> LongAccounts {
+    pub fn finish(self, observer: &mut impl Observer) -> anyhow::Result<LongAccounts> {
+        self.screening.finish(observer)?;
+        self.references.ensure_none_has_grown()?;
         if let Some((line, count)) = self.without_merchant {
             let remark = format!(
                 "the feed takes a merchant's ID of up to 15 ASCII characters, so this row is posted without its merchant \
@@ -68,23 +72,7 @@ impl Doubts {
             );
             observer.passed_over(&[(line, remark)]);
         }
-        self.long_accounts
-    }
-
-    /// The present line may be the header.
-    fn ensure_all_is_used(&self, rows: &Rows<impl Read>) -> anyhow::Result<()> {
-        if !rows.records.field("type").is_empty() {
-            return Ok(());
-        }
-        let unused = rows.records.filled(&self.unused);
-        ensure!(
-            unused.is_empty(),
-            "nothing was posted, since a row without a `type` would be a debit whatever these columns \
-             say: {}. If one marks credits or reversals, make it a `type` of purchase, partial or refund. Name each that does \
-             not with --ignore-column",
-            unused.join(", ")
-        );
-        Ok(())
+        Ok(self.long_accounts)
     }
 }
 
@@ -106,22 +94,23 @@ mod tests {
         ("merchant", "SHOES"),
     ];
 
-    fn read(text: &str, given: Assurances) -> anyhow::Result<Vec<Result<Row, Flaw>>> {
+    fn read(text: &str, given: Option<u128>) -> anyhow::Result<Vec<Result<Row, Flaw>>> {
         let (mut rows, mut all, mut total) = (Rows::new(text.as_bytes(), UnixTime(0))?, Vec::new(), 0);
-        let mut doubts = Doubts::new(&rows, given)?;
+        let mut doubts = Doubts::new(&rows, given, &Assurances::default())?;
         while let Some((line, row)) = rows.read()? {
             total += row.as_ref().map_or(0, |row| u128::from(row.event.amount.unsigned_abs()));
             doubts.add(&rows, line, row.as_ref().ok(), total)?;
             all.push(row);
         }
-        Ok(all)
+        doubts.references.ensure_none_has_grown()?;
+        doubts.screening.ensure_no_doubt().map(|()| all)
     }
 
     #[test]
     fn no_cut_of_the_last_row_changes_what_it_posts_whichever_column_is_last() {
         let money = |row: &Row| (row.holder, row.purchase, row.event, row.currency());
         for (last, total) in (0..FIELDS.len()).flat_map(|last| [(last, None), (last, Some(2_500))]) {
-            let (mut fields, given) = (FIELDS, Assurances { total, ..Assurances::default() });
+            let (mut fields, given) = (FIELDS, total);
             fields.swap(last, FIELDS.len() - 1);
             let [header, row] = [fields.map(|it| it.0), fields.map(|it| it.1)].map(|it| it.join(","));
             let whole = read(&format!("{header}\n{row}\n"), given).unwrap().remove(0).unwrap();
@@ -137,24 +126,34 @@ mod tests {
     }
 
     #[test]
-    fn a_file_without_types_must_have_each_unused_column_named() {
-        let refusal = |columns: &str, fields: &str, ignored: &[&str]| {
+    fn an_unused_column_stops_a_file_if_it_is_filled_or_the_file_has_no_types() {
+        let refusal = |columns: &str, fields: &str| {
             let text = format!(
                 "{columns},account,amount,currency,life_cycle,step,reference\n{fields},1,8,978,{ID},P01,7\n"
             );
-            let ignored_columns = &Vec::from_iter(ignored.iter().map(ToString::to_string));
-            read(&text, Assurances { total: None, ignored_columns }).err().map(|error| error.to_string())
+            read(&text, None).err().map(|error| error.to_string())
         };
-        assert!(refusal("debit_credit,town", "C,", &[]).unwrap().contains("say: `debit_credit`, `town`."));
-        assert!(refusal("debit_credit,town", "C,", &["Town"]).unwrap().contains("say: `debit_credit`."));
-        assert!(refusal("type,debit_credit", ",C", &[]).unwrap().contains("say: `debit_credit`."));
-        assert!(refusal("#,+/-", "1,-", &["#"]).unwrap().contains("say: `+/-`."));
-        assert!(refusal("note", "REFUND", &[]).unwrap().contains("say: `note`."));
-        assert!(refusal("merchant,", "SHOES,C", &[]).unwrap().contains("say: 2."));
-        assert!(refusal("type", "refund", &["type"]).unwrap().contains("cannot be ignored"));
-        assert_eq!(refusal("Post Code,", "75001,0", &["post_code", "2"]), None);
-        assert_eq!(refusal("merchant,", "SHOES,", &[]), None);
-        assert_eq!(refusal("type,town", "refund,Paris", &[]), None);
+        assert!(refusal("debit_credit,town", "C,").unwrap().contains("used: `debit_credit`, `town`."));
+        assert!(refusal("type,debit_credit", ",C").unwrap().contains("used: `debit_credit`."));
+        assert!(refusal("type,debit_credit,town", "purchase,C,").unwrap().contains("used: `debit_credit`."));
+        assert!(refusal("merchant,", "SHOES,C").unwrap().contains("used: number 2."));
+        assert_eq!(refusal("merchant,", "SHOES,"), None);
+        assert_eq!(refusal("type,town", "refund,"), None);
+    }
+
+    #[test]
+    fn a_trailer_in_a_reference_shows_beside_references_that_are_numbers() {
+        let is_taken = |references: &[&str]| {
+            let rows = String::from_iter(references.iter().map(|it| format!("1,8,978,{ID},P01,{it}\n")));
+            read(&format!("account,amount,currency,life_cycle,step,reference\n{rows}"), None).is_ok()
+        };
+        for last in ["7403END", "74033 rows", "\"7403\"END"] {
+            assert!(!is_taken(&["7401", "7402", last]), "{last}");
+        }
+        for last in ["\"7403END\"", "10000", "R7403", "74A3"] {
+            assert!(is_taken(&["7401", "7402", last]), "{last}");
+        }
+        assert!(is_taken(&["7401", "7402A", "7403B"]));
     }
 
     #[test]
@@ -163,7 +162,7 @@ mod tests {
             let text = format!(
                 "account,amount,currency,life_cycle,step,reference,merchant\n1,8,978,{ID},P01,7,{merchant}\n"
             );
-            let row = read(&text, Assurances::default()).unwrap().remove(0).unwrap();
+            let row = read(&text, None).unwrap().remove(0).unwrap();
             assert_eq!((row.event.amount, row.annotations.get().merchant), (8, kept));
         }
     }

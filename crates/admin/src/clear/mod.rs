@@ -8,12 +8,12 @@ mod doubts;
 mod passes;
 mod present;
 mod quote;
+mod references;
 mod report;
 mod rows;
 mod summary;
 
 pub use batch::Poster;
-pub use doubts::Assurances;
 pub use passes::Clearing;
 pub(crate) use present::find_accounts as account_of_each_shard;
 pub(crate) use quote::Quote;

@@ -7,10 +7,10 @@ use std::{iter, panic, thread};
 
 use types::{Outcome, Position, UnixTime};
 
-use super::doubts::{Assurances, Doubts};
+use super::doubts::Doubts;
 use super::report::{Entry, Report, Verdict};
 use super::{Poster, Rows, Summary};
-use crate::bulk::{Branches, History, LongAccounts, Observer, Pass, Sender, Source, wall_clock};
+use crate::bulk::{Assurances, Branches, History, LongAccounts, Observer, Pass, Sender, Source, wall_clock};
 use crate::exceptions::explain;
 
 const BATCH_ROWS: usize = 8_192;
@@ -34,11 +34,15 @@ pub struct Clearing<'a, O> {
 
 impl<'a, O: Observer> Clearing<'a, O> {
     /// Makes the first pass, and tells `observer` of each malformed row.
-    pub fn read(file: &'a Path, given: Assurances, mut observer: O) -> anyhow::Result<Self> {
+    pub fn read(
+        file: &'a Path,
+        given_total: Option<u128>,
+        given: &Assurances,
+        mut observer: O,
+    ) -> anyhow::Result<Self> {
         let (source, now) = (Source::at(file)?, wall_clock());
         let (mut rows, mut malformed, mut total) = (Rows::new(source.open()?, now)?, 0, 0);
-        let mut doubts = Doubts::new(&rows, given)?;
-        observer.passed_over(rows.records.remarks());
+        let mut doubts = Doubts::new(&rows, given_total, given)?;
         while let Some((line, row)) = rows.read()? {
             total += row.as_ref().map_or(0, |row| u128::from(row.event.amount.unsigned_abs()));
             doubts.add(&rows, line, row.as_ref().ok(), total)?;
@@ -50,7 +54,7 @@ impl<'a, O: Observer> Clearing<'a, O> {
                 observer.advanced(Pass::Reading, source.share(&rows.records));
             }
         }
-        let (names_cards, long_accounts) = (rows.names_cards(), doubts.finish(&mut observer));
+        let (names_cards, long_accounts) = (rows.names_cards(), doubts.finish(&mut observer)?);
         Ok(Self { source, observer, now, names_cards, long_accounts, malformed, total })
     }
 

@@ -43,7 +43,7 @@ const LONG_NUMBERS: [&str; 9] = [
     "merchant",
 ];
 const TERMINAL_BYTES: usize = 8;
-const MOST_REFERENCE_BYTES: usize = 64;
+pub(super) const MOST_REFERENCE_BYTES: usize = 64;
 
 /// What a row does.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]

@@ -10,7 +10,7 @@ use serde::Serialize;
 use types::{AccountId, Kind, Position, Request};
 
 use crate::bulk::{
-    CHUNKS_AHEAD, CardCheck, History, Lanes, Line, Observer, Pass, Sender, Source, read_ahead,
+    Assurances, CHUNKS_AHEAD, CardCheck, History, Lanes, Line, Observer, Pass, Sender, Source, read_ahead,
 };
 use crate::import::bookmark::{Bookmark, Opener};
 use crate::import::survey::{Repeats, survey};
@@ -69,11 +69,11 @@ impl<'a, O: Observer> Import<'a, O> {
         cluster: ClusterId,
         mut sender: Sender,
         lanes: Lanes,
-        card_check: &CardCheck,
+        (given, card_check): (&Assurances, &CardCheck),
         mut observer: O,
     ) -> anyhow::Result<Self> {
         let source = Source::at(file)?;
-        let (digest, repeats, long_accounts) = survey(&source, &mut observer)?;
+        let (digest, repeats, long_accounts) = survey(&source, given, &mut observer)?;
         long_accounts.ensure_no_cards(card_check, &mut sender)?;
         let bookmark = Bookmark::load(bookmark_path, cluster, digest)?;
         let mut import = Self {

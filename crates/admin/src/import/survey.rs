@@ -7,7 +7,8 @@ use rayon::slice::ParallelSliceMut;
 use types::{AccountId, Digest};
 
 use crate::bulk::{
-    Line, LongAccounts, Observer, Pass, Source, Unended, is_longest_number, is_whole_currency, read_ahead,
+    Assurances, Line, LongAccounts, Observer, Pass, Screening, Source, Unended, is_longest_number,
+    is_whole_currency, read_ahead,
 };
 use crate::import::Rows;
 
@@ -37,14 +38,17 @@ struct Surveyed {
 /// The digest of the rows, and the numbers that repeat. Sorting takes 8 bytes a row, a third of what a set would.
 pub fn survey(
     source: &Source,
+    given: &Assurances,
     observer: &mut impl Observer,
 ) -> anyhow::Result<(Digest, Repeats, LongAccounts)> {
     let (rows, mut accounts) = (Rows::new(source.open()?)?, Vec::new());
-    observer.passed_over(rows.0.remarks());
+    let blank = Screening::new(&rows.0, &["number"], given)?;
+    let mut screening = blank.clone();
     let mut digest = rows.0.fields().fold(Digest::default(), Digest::then);
     let (mut long_accounts, mut profile_digits) = (LongAccounts::default(), None);
-    for chunk in read_ahead(rows.0, |records| survey_chunk(Rows(records)))? {
-        let (chunk, bytes_read) = chunk?;
+    for chunk in read_ahead(rows.0, move |records| survey_chunk(Rows(records), blank.clone()))? {
+        let ((chunk, screened), bytes_read) = chunk?;
+        screening.append(screened);
         let mut rest = &chunk.pieces[..];
         let pieces = chunk.lengths.iter().filter_map(|&length| rest.split_off(..length as usize));
         digest = pieces.fold(digest, Digest::then);
@@ -60,12 +64,13 @@ pub fn survey(
         chunk.unended.map(|row| row.ensure_whole(is_whole)).transpose()?;
         observer.advanced(Pass::Reading, source.share_of(bytes_read));
     }
+    screening.finish(observer)?;
     accounts.par_sort_unstable();
     let repeated = accounts.chunk_by(AccountId::eq).filter(|same| same.len() > 1);
     Ok((digest, Repeats(repeated.map(|same| (same[0], None)).collect()), long_accounts))
 }
 
-fn survey_chunk(mut rows: Rows<Empty>) -> anyhow::Result<Surveyed> {
+fn survey_chunk(mut rows: Rows<Empty>, mut screening: Screening) -> anyhow::Result<(Surveyed, Screening)> {
     let mut chunk = Surveyed::default();
     while let Some(line) = rows.advance()? {
         for piece in [&line.0.to_le_bytes()[..]].into_iter().chain(rows.0.fields()) {
@@ -76,10 +81,11 @@ fn survey_chunk(mut rows: Rows<Empty>) -> anyhow::Result<Surveyed> {
             chunk.accounts.push(account);
             chunk.long_accounts.add(line, account);
         }
+        screening.add(&rows.0);
         chunk.unended = rows.0.unended();
         if chunk.profile_digits.is_none() && chunk.unended.is_none() {
             chunk.profile_digits = Some(rows.0.field("profile").len()).filter(|&digits| digits > 0);
         }
     }
-    Ok(chunk)
+    Ok((chunk, screening))
 }

@@ -5,12 +5,13 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use admin::bulk::again_if_outrun;
-use admin::clear::{Assurances, Clearing, Poster, RowType, Summary};
+use admin::clear::{Clearing, Poster, RowType, Summary};
 use admin::exceptions::complete_binding;
 use anyhow::{Context, ensure};
 
 use super::exceptions::{Books, currency};
 use super::request::cards::{LongAccountNumbers, load_key};
+use crate::assurances::FileAssurances;
 use crate::output::{count, say, table};
 use crate::progress::Progress;
 
@@ -33,9 +34,8 @@ pub struct Args {
     /// Post nothing unless all the amounts add up to this, refunds included
     #[arg(long, value_name = "AMOUNT")]
     total: Option<u128>,
-    /// A column that marks no credit or reversal. Rows without a `type` need this for each column that is not used. One without a name goes by its number
-    #[arg(long, value_name = "NAME")]
-    ignore_column: Vec<String>,
+    #[command(flatten)]
+    assurances: FileAssurances,
     #[command(flatten)]
     long_numbers: LongAccountNumbers,
     /// Where to write each row's result [default: FILE.csv.report]
@@ -70,8 +70,8 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
 
 fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let (cluster, archive) = args.books.open()?;
-    let given = Assurances { total: args.total, ignored_columns: &args.ignore_column };
-    let clearing = Clearing::read(&args.file, given, Progress::new(&args.file))?;
+    let clearing =
+        Clearing::read(&args.file, args.total, &args.assurances.given(), Progress::new(&args.file))?;
     let malformed = clearing.malformed;
     ensure!(
         malformed == 0 || args.skip_errors || args.dry_run,

@@ -10,6 +10,7 @@ use anyhow::ensure;
 
 use super::request::cards::LongAccountNumbers;
 use super::request::{connect_for_a_file, endpoints_for_a_file};
+use crate::assurances::FileAssurances;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say, size};
 use crate::progress::Progress;
@@ -33,6 +34,8 @@ pub struct Args {
     /// Import the lines that are right even if others are wrong
     #[arg(long)]
     skip_errors: bool,
+    #[command(flatten)]
+    assurances: FileAssurances,
     #[command(flatten)]
     long_numbers: LongAccountNumbers,
     /// The most requests a second. It sends fewer when answers slow down. Each account takes two, and one more for each 128 bytes of its profile
@@ -64,8 +67,15 @@ fn run_once(args: &Args) -> anyhow::Result<ExitCode> {
     let bookmark = args.bookmark.clone().unwrap_or_else(|| args.file.with_added_extension("bookmark"));
     let lanes = Lanes::connect(|| endpoints_for_a_file(&cluster))?;
     let check = args.long_numbers.check(&cluster, None);
-    let import =
-        Import::check(&args.file, &bookmark, cluster.id, sender, lanes, &check, Progress::new(&args.file))?;
+    let import = Import::check(
+        &args.file,
+        &bookmark,
+        cluster.id,
+        sender,
+        lanes,
+        (&args.assurances.given(), &check),
+        Progress::new(&args.file),
+    )?;
     let space = cluster.budgets.account_memory.saturating_mul(most_shards(&cluster));
     ensure!(
         import.needed_memory() <= space,

@@ -10,6 +10,7 @@ use anyhow::ensure;
 
 use super::cards::{KeyFile, LongAccountNumbers, unknown_cards};
 use super::connect_for_a_file;
+use crate::assurances::FileAssurances;
 use crate::cluster_file::ClusterFile;
 use crate::output::{count, say};
 use crate::progress::Progress;
@@ -35,6 +36,8 @@ pub struct Args {
     #[arg(long)]
     skip_errors: bool,
     #[command(flatten)]
+    assurances: FileAssurances,
+    #[command(flatten)]
     long_numbers: LongAccountNumbers,
     /// Requests a second. Each card takes four, and two more for each change of the key
     #[arg(long, value_name = "R", default_value = "100000")]
@@ -50,7 +53,13 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
     let client = connect_for_a_file(&cluster)?;
     let sender = Sender::new(client, args.rate, &cluster.settings);
     let check = args.long_numbers.check(&cluster, Some(args.key.path(&cluster)?));
-    let cards = CardFile::check(&args.file, &key, &check, sender, Progress::new(&args.file))?;
+    let cards = CardFile::check(
+        &args.file,
+        &key,
+        (&args.assurances.given(), &check),
+        sender,
+        Progress::new(&args.file),
+    )?;
     let checked = cards.tally();
     let is_acceptable = |tally: Tally| tally.errors == 0 || args.skip_errors;
     let tally = if is_acceptable(checked) && !args.dry_run {
