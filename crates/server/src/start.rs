@@ -353,7 +353,7 @@ fn folders(
 }
 
 fn protocol_config(
-    &Setting { ref cluster, machine, .. }: &Setting,
+    &Setting { ref cluster, nodes, machine }: &Setting,
     me: NodeId,
     has_room: bool,
     datagrams: &Datagrams,
