@@ -76,7 +76,7 @@ impl Resharder {
         Self { time: self.time.max(time), wall: self.wall.max(time), ..self }
     }
 
-    /// Gives this currency to the accounts that it takes over from now on, if they have none.
+    /// Gives this currency to the accounts and the transfers in transit that it takes over from now on, if they have none.
     #[must_use]
     pub fn with_currency(self, currency: Currency) -> Self {
         Self { currency: Some(currency), ..self }
@@ -117,7 +117,7 @@ impl Resharder {
                 new.resolutions.add(*it);
             }
         }
-        new.transfers.take_from(&old.transfers, buckets, wanted);
+        new.transfers.take_from(&old.transfers, buckets, self.currency, wanted);
         // Copies give way only now, as the order of the accounts is no part of the old shard's state.
         new.make_room(0, 0);
         new.has_space_for(0).then_some(()).ok_or(Misfit::Accounts)?;

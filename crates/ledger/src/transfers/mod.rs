@@ -250,12 +250,22 @@ impl Transfers {
     ///
     /// What `old` has forgotten is true only of its own `payees`. It is kept for good, for a debt that an accepted loss has revived.
     /// Its buckets hold here too, as only a backup from long before transfers is restored with another hash key.
-    pub(crate) fn take_from(&mut self, old: &Self, payees: Buckets, wanted: impl Fn(AccountId) -> bool) {
+    ///
+    /// A debt that has no currency gets the `currency` that its payer and its payee get.
+    pub(crate) fn take_from(
+        &mut self,
+        old: &Self,
+        payees: Buckets,
+        currency: Option<Currency>,
+        wanted: impl Fn(AccountId) -> bool,
+    ) {
         old.inherited.keys().for_each(|&it| self.inherited.insert(it, ()));
         for ((&first, &before), (&end, _)) in old.forgotten.iter().zip(old.forgotten.iter().skip(1)) {
             self.inherited.insert((before, (Buckets { first, end }, payees)), ());
         }
-        old.debts.iter().map(debt_of).filter(|it| wanted(it.transfer.payer)).for_each(|it| self.add_debt(it));
+        for debt in old.debts.iter().map(debt_of).filter(|it| wanted(it.transfer.payer)) {
+            self.add_debt(Debt { currency: debt.currency.or(currency), ..debt });
+        }
         for (&(_, transfer), &verdict) in old.receipts.iter().filter(|((_, it), _)| wanted(it.payee)) {
             self.add_receipt(transfer, verdict);
         }
