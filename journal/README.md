@@ -193,6 +193,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [doubtful-files](decisions/doubtful-files.md) | Files whose rows are well formed, and yet in doubt |
 | [one-previous-release](decisions/one-previous-release.md) | Serving beside one release, and opening all |
 | [one-reference-is-posted-once](decisions/one-reference-is-posted-once.md) | One reference is posted once |
+| [a-moved-row-still-counts](decisions/a-moved-row-still-counts.md) | A row that a person moves still counts in its own purchase |
 | [pause-points](decisions/pause-points.md) | Pause points in the test build |
 | [quick-ci](decisions/quick-ci.md) | A quicker gate that drops no check |
 | [calendar](decisions/calendar.md) | What must the ledger and the archive do when ledger time is not the wall clocks'? |

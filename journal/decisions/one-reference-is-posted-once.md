@@ -4,7 +4,7 @@
 
 **Answer.** Its reference does. Every new row has a step and a reference, and the account's shard posts each reference once within a purchase. An unknown card's dismissal lives in one table on every shard, and the choices of release 0.3 are fenced by time. These are rules 10.
 
-Date: 2027-01-10. It stands, and replaces [the naming of rows without a step](rows-without-a-step.md).
+Date: 2027-01-10. It stands, and replaces [the naming of rows without a step](rows-without-a-step.md). [Rule 14](a-moved-row-still-counts.md) adds to it.
 
 ## The problem
 

@@ -58,7 +58,10 @@ fn of_account(client: &Client, method: &str, it: &mut Arguments) -> Result<Pendi
         "postPart" => client.post_part(account, id, it.number()?, it.id()?),
         "authorizeRefund" => client.authorize_refund(account, id, it.number()?, it.duration()?),
         "postRefund" => client.post_refund(account, id, it.number()?, it.optional(Arguments::id)?),
-        "event" => client.event(account, id, event(it)?),
+        "event" => {
+            let (event, text) = event(it)?;
+            client.send(event.request_digesting(&text, account, id, &mut Vec::new()))
+        }
         "open" => client.open(account, id, it.signed()?, it.signed()?, it.bytes()?),
         "credit" => client.credit(account, id, it.number()?),
         "transfer" => client.transfer(account, id, it.account()?, it.number()?),
@@ -98,9 +101,11 @@ fn annotations(it: &mut Arguments) -> Result<EncodedAnnotations, Malformed> {
     }))
 }
 
-fn event(it: &mut Arguments) -> Result<Event, Malformed> {
+/// With the text of its digest.
+fn event(it: &mut Arguments) -> Result<(Event, String), Malformed> {
     let event = Event::new(it.text()?.parse()?, it.text()?.parse()?, it.signed()?);
     let event = Event { fee: it.signed()?, is_refund: it.flag()?, up_to: it.flag()?, ..event };
-    let event = event.digesting(it.text()?).ending_hold_unless(it.flag()?);
-    event.check().map(|()| event).map_err(Malformed)
+    let text = it.text()?.to_owned();
+    let event = event.digesting(&text).ending_hold_unless(it.flag()?);
+    event.check().map(|()| (event, text)).map_err(Malformed)
 }

@@ -173,7 +173,10 @@ fn call(
         "post_part" => client.post_part(account, id, argument!(0), RequestId(argument!(1))),
         "authorize_refund" => client.authorize_refund(account, id, argument!(0), argument!(1)),
         "post_refund" => client.post_refund(account, id, argument!(0), Option::map(argument!(1), RequestId)),
-        "event" => client.event(account, id, event(arguments)?),
+        "event" => {
+            let (event, text) = event(arguments)?;
+            client.send(event.request_digesting(&text, account, id, &mut Vec::new()))
+        }
         "set_currency" => {
             let currency =
                 Currency::new(argument!(0)).ok_or_else(|| PyValueError::new_err("no such currency"))?;
@@ -200,7 +203,8 @@ fn call(
     })
 }
 
-fn event(arguments: &Bound<'_, PyTuple>) -> PyResult<Event> {
+/// With the text of its digest.
+fn event(arguments: &Bound<'_, PyTuple>) -> PyResult<(Event, String)> {
     let (step, class, amount, fee, is_refund, up_to, keep_hold, digest): (
         String,
         String,
@@ -214,7 +218,7 @@ fn event(arguments: &Bound<'_, PyTuple>) -> PyResult<Event> {
     let wrong = |Malformed(advice)| PyValueError::new_err(advice);
     let event = Event::new(step.parse().map_err(wrong)?, class.parse().map_err(wrong)?, amount);
     let event = Event { fee, is_refund, up_to, ..event }.digesting(&digest).ending_hold_unless(keep_hold);
-    event.check().map(|()| event).map_err(PyValueError::new_err)
+    event.check().map(|()| (event, digest)).map_err(PyValueError::new_err)
 }
 
 fn cannot_connect(cause: impl Display) -> PyErr {

@@ -12,14 +12,16 @@ use std::collections::BTreeMap;
 
 use client::feed::Change;
 use client::{Decision, Reply};
-use types::{Late, LateStep, NodeId, Outcome, Position, ProfileKey, Request, RequestId};
+use types::{
+    AccountId, Facts, Kind, Late, LateStep, NodeId, Outcome, Position, ProfileKey, Request, RequestId,
+};
 
 use crate::{Archive, ArchiveError, Confirmed, Result, View};
 
 /// What to do with a request that is too old for the ledger alone.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Settlement {
-    /// Give it this: its first answer, `id_conflict`, or `too_old` if the archive does not reach back to it. Or `archive_behind`, if the
+    /// Give it this: its first answer, `id_conflict`, or `too_old` if the archive cannot give its whole record. Or `archive_behind`, if the
     /// archive is not known to have the ledger's history.
     Reply(Reply),
     /// [Wrap](Late::wrap) it in this, and send it with an issuer's certificate.
@@ -46,6 +48,42 @@ impl Archive {
 
     /// The same for many requests, each with its account's lineage, in one pass over the index.
     pub fn settle_all(&self, requests: &[(Request, &Decision)]) -> Result<Vec<Settlement>> {
+        match self.settle_at_once(requests) {
+            // A record that is too long to be read must not hide the others.
+            Err(ArchiveError::TooMany) if requests.len() > 1 => {
+                let (first, second) = requests.split_at(requests.len() / 2);
+                Ok([self.settle_all(first)?, self.settle_all(second)?].concat())
+            }
+            Err(ArchiveError::TooMany) => Ok(vec![TOO_OLD]),
+            settlements => settlements,
+        }
+    }
+
+    /// What is left of a record that is `too_old`, if anything is. Only a resolution that has a person's word for the rest may bring it.
+    pub fn remains_of(
+        &self,
+        account: AccountId,
+        purchase: RequestId,
+        lineage: &Decision,
+    ) -> Result<Option<Late>> {
+        self.read(|view| {
+            let shard = view.confirm(lineage)?;
+            let mut changes = match view.records(&[(account, purchase)]) {
+                Err(ArchiveError::TooMany) => return Ok(None),
+                records => records?.remove(0),
+            };
+            keep_confirmed(&mut changes, &shard);
+            let facts = Facts::of(purchase, &changes);
+            Ok((facts != Facts::default()).then(|| Late {
+                complete_before_millis: shard.coverage.through.time.millis(),
+                branch: shard.branch,
+                record: Some((purchase, facts)),
+                ..Late::default()
+            }))
+        })
+    }
+
+    fn settle_at_once(&self, requests: &[(Request, &Decision)]) -> Result<Vec<Settlement>> {
         let lineages = BTreeMap::from_iter(requests.iter().map(|&(_, it)| (it.position.shard(), it)));
         self.read(|view| {
             let confirm = |(&shard, lineage): (_, &&Decision)| match view.confirm(lineage) {
@@ -81,9 +119,18 @@ fn records(view: &View, requests: &[(Request, &Decision)]) -> Result<Vec<Record>
     Ok(records)
 }
 
+/// Leaves out the changes that the shard may have lost. Returns whether it has kept all.
+fn keep_confirmed(changes: &mut Vec<Change>, shard: &Confirmed) -> bool {
+    let count = changes.len();
+    changes.retain(|change| change.position.slot > shard.unconfirmed_through);
+    changes.len() == count
+}
+
 impl Record {
     fn settle(mut self, request: &Request, lineage: &Decision, shard: &Confirmed) -> Settlement {
-        if self.changes.iter().any(|change| change.position.slot <= shard.unconfirmed_through) {
+        let is_confirmed = keep_confirmed(&mut self.changes, shard);
+        // An event's first answer is all in its own change, whatever has become of the others.
+        if !is_confirmed && request.kind.base() != Kind::EVENT {
             return TOO_OLD;
         }
         ProfileKey::in_answer(&lineage.payload).inspect(|key| key.reveal(request, &mut self.changes));
@@ -109,7 +156,7 @@ impl Record {
                 node: NodeId(0),
             })),
             LateStep::Conflict => Settlement::Reply(Reply::Refused(Outcome::ID_CONFLICT)),
-            LateStep::Send(_) if has_gap => TOO_OLD,
+            LateStep::Send(_) if has_gap || !is_confirmed => TOO_OLD,
             LateStep::Send(late) => Settlement::Send(late),
         }
     }

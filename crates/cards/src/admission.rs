@@ -41,7 +41,9 @@ impl Record {
                 Admission::Refused(Outcome::ID_CONFLICT)
             };
         }
-        let is_vague = event.lacks_step_or_reference() || sent.former_digest != 0;
+        let had_its_step =
+            sent.former_digest == 0 || (self.tells_names_by_field() && sent.only_looks_named());
+        let is_vague = event.lacks_step_or_reference() || !had_its_step;
         let refusals = [
             (self.demands_references() && is_vague && !Bug::TakeVagueRow.is_planted(), Outcome::INVALID),
             (self.is_anothers(event) || self.mixes_up_a_step(event), Outcome::ID_CONFLICT),
@@ -97,7 +99,7 @@ impl Record {
         first_that_applies(declines).filter(|_| event.class == EventClass::Request)
     }
 
-    fn has(&self, step: Step, class: EventClass) -> bool {
+    pub(crate) fn has(&self, step: Step, class: EventClass) -> bool {
         self.events().any(|event| (event.step, event.class) == (step, class))
     }
 }

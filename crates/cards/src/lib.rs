@@ -12,13 +12,14 @@
 //! 5. Only a request can be declined. It is, if its step already has an event, or if it would add to a hold that has ended.
 //!
 //! Rules 6 and 7 say where the whole record comes from, and Rule 8 what a person's choice does. Those are the ledger's, and so are
-//! funds and controls. Five more are about clearing rows, of which the last three are the ledger's too.
+//! funds and controls. Six more are about clearing rows, of which 11 to 13 are the ledger's too.
 //!
 //! 9. One reference is posted once within a purchase, and nobody can overrule that.
 //! 10. Every new row has a step and a reference. Beside a stored row that shows no reference, a new one goes to a person.
 //! 11. An event that was dismissed on an unknown card is `resolved` on that card, and goes to a person anywhere else.
 //! 12. A shard takes no new event of a purchase for which release 0.3 may have made a choice that the shard lacks.
 //! 13. A hold's row must find that hold on its account, and a person can give a row only a purchase that has a record.
+//! 14. A row that a person posts elsewhere still counts in its own purchase, whichever of the two comes to pay it first.
 //!
 //! `journal/decisions/purchases.md` and `journal/decisions/one-reference-is-posted-once.md` have the reasons.
 
@@ -26,6 +27,7 @@ mod admission;
 mod captures;
 mod daily_count;
 mod doubt;
+mod moved;
 mod movement;
 mod record;
 mod reference;

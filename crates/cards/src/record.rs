@@ -33,6 +33,11 @@ impl Record {
         self.rules >= RulesVersion::RELEASE_0_5
     }
 
+    /// Whether it goes by rules 11 or later.
+    pub(crate) fn tells_names_by_field(&self) -> bool {
+        self.rules >= RulesVersion::RELEASE_0_6
+    }
+
     /// Its facts.
     pub fn facts(&self) -> &Facts {
         &self.facts

@@ -70,7 +70,7 @@ pub struct Notes {
     pub exceptions: Vec<(Position, i64)>,
     /// One for each event that was decided, with whether its hold was open before it or is after it.
     pub events: Vec<(Fact, Balances, bool)>,
-    /// For each resolution whose remedy was decided in its place, in order, the encoded request of that.
+    /// For each command in whose place another request was decided, such as a resolution's remedy, in order, that request.
     pub remedies: Vec<(Position, Vec<u8>)>,
     /// For each debit of a transfer, each first delivery and each settling, in order. A debit has its effect among `effects`.
     pub transfers: Vec<(Position, Moved)>,

@@ -2,7 +2,8 @@
 //!
 //! The request's amount is the event's, as an `i64`, and its payload is `step u8 | flags u8 | fee i64 | digest u64`. The flags have
 //! the class in their two lowest bits, and then one bit each for a refund, a final event and a request that may be approved in part.
-//! The [former digest](crate::Fact::former_digest) of a row without a step may follow, and then any row's [tag](Event::tag_in).
+//! The [former digest](crate::Fact::former_digest) of a row without a step may follow, or else a `u64` of 0 and a row's
+//! [padded digest](Event::padded_in). Any row's [tag](Event::tag_in) comes last.
 
 use std::fmt;
 use std::str::FromStr;
@@ -157,7 +158,10 @@ impl Event {
     /// The same with the digest of `text`, or with none if that is empty. Leading zeros do not count, as spreadsheets drop them.
     /// Nor does the padding of a row's reference, which a file's reader removes.
     pub fn digesting(self, text: &str) -> Self {
-        let text = if self.class == EventClass::Row { text.trim() } else { text };
+        self.digesting_with_padding(if self.class == EventClass::Row { text.trim() } else { text })
+    }
+
+    fn digesting_with_padding(self, text: &str) -> Self {
         Self {
             digest: if text.is_empty() {
                 0
@@ -236,12 +240,42 @@ impl Event {
         }
     }
 
+    /// The request that carries it with [the digest](Self::digesting) of `text`, and with any [padded one](Self::padded_in).
+    pub fn request_digesting<'a>(
+        &self,
+        text: &str,
+        account: AccountId,
+        purchase: RequestId,
+        buffer: &'a mut Vec<u8>,
+    ) -> Request<'a> {
+        let (event, padded) = (self.digesting(text), self.digesting_with_padding(text));
+        *buffer = event.payload().into();
+        if padded != event {
+            buffer.extend([0, padded.digest].map(u64::to_le_bytes).as_flattened());
+        }
+        Request {
+            kind: Kind::EVENT,
+            id: purchase,
+            account,
+            amount: self.amount.cast_unsigned(),
+            payload: buffer,
+        }
+    }
+
+    /// The row of a request without annotations as release 0.4 has stored it, if its reference is padded. That release's digest
+    /// covered the padding, and only the sender has the text from which to make it.
+    pub fn padded_in(request: &Request) -> Option<Self> {
+        let digest = padded_digest(request.payload.get(Self::BYTES..)?)?;
+        Some(Self { digest, ..Self::parse(request)? })
+    }
+
     /// The event that a request without annotations carries. `None` if it is of another kind, or invalid.
     pub fn parse(request: &Request) -> Option<Self> {
         let (&payload, rest) = request.payload.split_first_chunk().filter(|_| request.kind == Kind::EVENT)?;
         let event = Self::from_payload(request.amount.cast_signed(), payload).ok()?;
         let (former_digests, tag) = rest.as_chunks::<{ size_of::<u64>() }>();
-        let is_whole = former_digests.len() <= usize::from(event.may_lack_its_step())
+        let is_padded = event.class == EventClass::Row && padded_digest(rest).is_some();
+        let is_whole = (is_padded || former_digests.len() <= usize::from(event.may_lack_its_step()))
             && (tag.is_empty() || (tag.len() == size_of::<u32>() && event.class == EventClass::Row));
         (is_whole && event.check().is_ok()).then_some(event)
     }
@@ -293,6 +327,12 @@ impl Event {
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
         Self::from_payload(reader.i64()?, reader.array()?)
     }
+}
+
+/// `rest` is what follows the event in its payload.
+fn padded_digest(rest: &[u8]) -> Option<u64> {
+    let &[[0, 0, 0, 0, 0, 0, 0, 0], digest] = rest.as_chunks().0 else { return None };
+    Some(u64::from_le_bytes(digest))
 }
 
 impl RequestId {
@@ -373,6 +413,20 @@ mod tests {
     fn a_rows_reference_is_the_same_with_and_without_padding() {
         let digest = |text| Event::new(Step::P01, EventClass::Row, 7).digesting(text).digest;
         assert_eq!([digest(" 0741 "), digest("  ")], [digest("741"), 0]);
+    }
+
+    #[test]
+    fn only_a_padded_row_brings_a_second_digest_and_only_rules_11_take_that() {
+        let sent = |class, text| {
+            let (event, buffer) = (Event::new(Step::P01, class, 7), &mut Vec::new());
+            let request = event.request_digesting(text, AccountId(1), RequestId(2), buffer);
+            assert_eq!(Event::parse(&request), Some(event.digesting(text)));
+            let rules = [crate::RulesVersion::RELEASE_0_5, crate::RulesVersion::RELEASE_0_6];
+            (Event::padded_in(&request).map(|it| it.digest), rules.map(|it| request.is_valid_under(it)))
+        };
+        assert_eq!(sent(EventClass::Row, "0741 "), (Some(Event::digest_of(&[b"741 "])), [false, true]));
+        assert_eq!(sent(EventClass::Row, "0741"), (None, [true, true]));
+        assert_eq!(sent(EventClass::Advice, "0741 ").0, None);
     }
 
     #[test]

@@ -31,7 +31,8 @@ pub struct Fact {
     pub event: Event,
     /// What was approved of a request. Any other event has 0.
     pub approved: u64,
-    /// The digest that a [named](crate::RowName) row has under the rules before 9. Any other event has 0.
+    /// The digest that a [named](crate::RowName) row has under the rules before 9. A row that
+    /// [only looks named](Self::only_looks_named) has its own. Any other event has 0.
     pub former_digest: u64,
     /// The account's own number for the day whose count against the daily cap it has changed, or 0.
     pub cap_day: u64,

@@ -211,7 +211,10 @@ impl<'a> LateStep<'a> {
         let event = Fact::sent_in(&request);
         let first = match event {
             Some(sent) => {
-                own.0.iter().copied().find(|change| change.fact().is_some_and(|it| it.is_same_event(&sent)))
+                let first_of = |sent: Fact| {
+                    own.0.iter().copied().find(|it| it.fact().is_some_and(|it| it.is_same_event(&sent)))
+                };
+                first_of(sent).or_else(|| first_of(Fact::of(Event::padded_in(&request)?)))
             }
             None => match own.repeated_by(&request) {
                 Ok(first) => first,

@@ -250,6 +250,10 @@ pub enum Bug {
     ClearAnyHold,
     /// Purchases, Rule 13: a person can give a row a purchase that has no record.
     ResolveIntoNothing,
+    /// Purchases, Rule 14: a row that a person has posted elsewhere no longer counts in its own purchase.
+    ForgetMovedRow,
+    /// Purchases, Rule 14: a person can post a row elsewhere although its own purchase has paid it.
+    MovePaidRow,
     /// Rule 13: a router reports a refusal although an earlier attempt went unanswered.
     RefuseAfterLostAttempt,
     /// Rule 13: a replica takes requests under a session that it has given up.

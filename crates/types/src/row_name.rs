@@ -11,6 +11,9 @@
 //! A row with a reference has `the highest 24 bits of that one's digest | 8 bits for the rest | 23 ones and a zero | 8 more bits
 //! for the rest`.
 //!
+//! One reference in eight million has a digest with such a mark. From rules 11 on, the ledger stores that digest as the row's former
+//! one too, which says that it is no name.
+//!
 //! From version 16 on, the payload goes on with the former digest, a `u64`. If the row is not final, that is `39 bits for its
 //! file's rows of that hold and amount | 1 if the file has a final one too | which of them it is, in 24 bits`.
 
@@ -100,7 +103,21 @@ impl Fact {
 
     /// Whether it is known to be a row that had no step, and has been named as rules 9 have it.
     pub fn is_named_row(&self) -> bool {
-        self.former_digest != 0 || self.event.has_a_name()
+        (self.former_digest != 0 || self.event.has_a_name()) && !self.only_looks_named()
+    }
+
+    /// The same for a row that is known to have had its step, so that its digest is its reference's, whatever marks that has.
+    #[must_use]
+    pub fn with_its_own_step(self) -> Self {
+        let looks_named = self.former_digest == 0 && self.event.has_a_name();
+        if looks_named { Self { former_digest: self.event.digest, ..self } } else { self }
+    }
+
+    /// Whether its digest is known to have a mark by chance.
+    pub fn only_looks_named(&self) -> bool {
+        self.event.step != Step::UNNUMBERED
+            && self.event.has_a_name()
+            && self.former_digest == self.event.digest
     }
 }
 
@@ -119,7 +136,12 @@ impl Event {
         self.class == EventClass::Row && (self.step == Step::UNNUMBERED || self.row_name() == RowName::None)
     }
 
-    /// Whether it is a row whose digest was made from a name.
+    /// Whether it is a row that may have come without its step or its reference, as far as the event alone shows.
+    pub fn may_be_vague(&self) -> bool {
+        self.lacks_step_or_reference() || (self.has_a_name() && self.may_lack_its_step())
+    }
+
+    /// Whether it is a row whose digest has the mark of a name. [`Fact::is_named_row`] tells whether it is one.
     pub fn has_a_name(&self) -> bool {
         self.class == EventClass::Row && [FILE_MARK, REFERENCE_MARK].contains(&(self.digest & MARK))
     }

@@ -55,6 +55,7 @@ impl<'a> Request<'a> {
                 false
             }
             Some(_) if request.payload.len() > Event::BYTES && rules < RulesVersion::CHECKED => false,
+            Some(_) if rules < RulesVersion::RELEASE_0_6 && Event::padded_in(&request).is_some() => false,
             Some(event) => annotations.currency.is_some() || !event.needs_currency(),
             None => request.is_valid_unwrapped(rules),
         }

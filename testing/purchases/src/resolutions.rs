@@ -1,15 +1,15 @@
 //! Tries every order of a row that becomes an exception, its repeats, the rest of its purchase, and any number of operators' choices.
 //!
-//! An operator may bring any reading of the archive, however old. The ledger may forget, and the archive may lose all that it has,
-//! as after an expiry or a restore. The row's payment is 3 and every other is a multiple of 10, so the balance alone shows how often
-//! it has been posted.
+//! An operator may bring any reading of the archive, however old. The ledger may forget, and the archive may let its start expire or
+//! lose all that it has. The row's payment is 3, another version of it is 2, and every other payment is a multiple of 10. So the balance
+//! alone shows how often it has been posted.
 
 use std::collections::BTreeSet;
 
 use types::{
-    Annotations, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Instruction, Kind, LateStep,
-    Outcome, Request, RequestId, Requests, Resolution, Resolving, ResolvingMode, RulesVersion, Step,
-    UnixTime,
+    Annotations, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Facts, Instruction, Kind,
+    Late, LateStep, Outcome, Request, RequestId, Requests, Resolution, Resolving, ResolvingMode,
+    RulesVersion, Step, UnixTime,
 };
 
 use crate::Totals;
@@ -29,6 +29,8 @@ struct Dispute {
     /// These have come before anything else.
     first: Vec<Message>,
     row: Event,
+    /// Whether its file calls its purchase a hold.
+    names_hold: bool,
     others: Vec<Message>,
     choices: Vec<Choice>,
 }
@@ -41,9 +43,12 @@ enum Action {
     Choose(Choice, bool),
     /// An operator's true word that no capture is the row's payment, and that the row was not posted before the ledger last forgot.
     Vouch(Choice),
+    /// The same for what has expired alone. The operator brings what the archive has left.
+    VouchForExpired(Choice),
     ReadArchive,
     Forget,
     LoseArchive,
+    Expire,
 }
 
 /// What the world outside the ledger knows.
@@ -51,6 +56,8 @@ enum Action {
 struct World {
     reading: Option<Reading>,
     has_gap: bool,
+    /// How many changes have expired, if the archive has all the others.
+    expired: Option<usize>,
     forgettings: u8,
     /// The choice that an operator has been told of.
     standing: Option<Choice>,
@@ -84,12 +91,21 @@ fn disputes() -> Vec<Dispute> {
     let hold = plain(1, Instruction::PlaceHold { amount: 100, lifetime_millis: u32::MAX, up_to: false });
     let undo = Request { kind: Kind::REVERSE, id: id(2), account: ACCOUNT, amount: 0, payload: &[] };
     let steps = [1, 2, 3].map(|number| Choice::Purchase(id(1), step(number)));
-    let usual = [&[Choice::Dismiss, Choice::New(RequestId(0))], &steps[..]].concat();
+    let usual = [&[Choice::Dismiss, Choice::New(RequestId(0)), Choice::Earlier(id(5))], &steps[..]].concat();
+    let authorize = |number| {
+        message(
+            Event::new(Step::A01, EventClass::Request, 100).request(ACCOUNT, id(number), &mut [0; _]),
+            true,
+        )
+    };
+    let all = [&usual[..], &[Choice::Purchase(id(9), step(1))]].concat();
+    let (amount, lifetime_millis) = (PAYMENT.cast_unsigned(), u32::MAX);
     vec![
         Dispute {
             name: "a row beside another shipment's capture",
             first: vec![hold.clone(), plain(2, Instruction::Capture(id(1), 40))],
             row: row(step(2), PAYMENT, false),
+            names_hold: false,
             others: vec![
                 event(row(step(1), 40, true)),
                 message(undo, false),
@@ -101,6 +117,7 @@ fn disputes() -> Vec<Dispute> {
             name: "a final row beside a capture",
             first: vec![hold, event(row(step(2), 20, false)), plain(2, Instruction::Capture(id(1), 20))],
             row: row(step(1), PAYMENT, true),
+            names_hold: false,
             others: vec![message(undo, false)],
             choices: usual.clone(),
         },
@@ -114,8 +131,36 @@ fn disputes() -> Vec<Dispute> {
                 ),
             ],
             row: row(step(1), PAYMENT, true),
+            names_hold: false,
             others: vec![event(row(step(1), 40, true)), event(row(step(2), 20, false))],
-            choices: [&usual[..], &[Choice::Purchase(id(9), step(1))]].concat(),
+            choices: all.clone(),
+        },
+        Dispute {
+            name: "a row that overtakes its forced hold",
+            first: vec![authorize(9)],
+            row: row(step(1), PAYMENT, true),
+            names_hold: true,
+            others: vec![
+                plain(1, Instruction::ForceHold { amount, lifetime_millis }),
+                plain(3, Instruction::Post { amount, hold: Some(id(1)), is_final: true }),
+            ],
+            choices: all.clone(),
+        },
+        Dispute {
+            name: "a row and its advice",
+            first: vec![authorize(1), authorize(9)],
+            row: row(step(1), PAYMENT, true),
+            names_hold: false,
+            others: vec![event(Event::new(step(1), EventClass::Advice, PAYMENT))],
+            choices: all.clone(),
+        },
+        Dispute {
+            name: "two versions of one reference",
+            first: vec![authorize(1), authorize(9)],
+            row: row(step(2), PAYMENT, true),
+            names_hold: false,
+            others: vec![event(Event { amount: PAYMENT - 1, ..row(step(1), PAYMENT, true) })],
+            choices: all,
         },
     ]
 }
@@ -178,12 +223,22 @@ impl Search<'_> {
         let decisions = BTreeSet::from_iter(decisions.map(|(place, it)| {
             let (is_read, step) =
                 (world.reading.map(|read| place < read.length), it.fact().map(|it| it.event.step));
-            (age(it.time.millis()), is_read, it.id == id(1), it.kind.0, step, it.amount, it.outcome)
+            let is_expired = world.expired.map(|count| place < count);
+            (
+                age(it.time.millis()),
+                is_read,
+                is_expired,
+                it.id == id(1),
+                it.kind.0,
+                step,
+                it.amount,
+                it.outcome,
+            )
         }));
         let read_at = world.reading.map(|it| age(it.complete_before_millis));
         let standing =
             world.standing.map(|it| if let Choice::New(_) = it { Choice::New(RequestId(0)) } else { it });
-        format!("{decisions:?} {read_at:?} {:?}", World { reading: None, standing, ..world })
+        format!("{decisions:?} {read_at:?} {:?}", World { reading: None, expired: None, standing, ..world })
     }
 
     fn actions(&self, world: World) -> Vec<Action> {
@@ -194,7 +249,12 @@ impl Search<'_> {
             actions.extend(self.dispute.choices.iter().map(|&choice| Action::Choose(choice, is_late)));
         }
         if !world.has_gap {
-            actions.extend([Action::ReadArchive, Action::LoseArchive]);
+            actions.extend([Action::ReadArchive, Action::LoseArchive, Action::Expire]);
+        } else if let Some(count) = world.expired {
+            let is_true = self.bank.feed[..count].iter().all(|it| it.posted_change % 10 == 0);
+            actions.extend(
+                self.dispute.choices.iter().filter(|_| is_true).map(|&it| Action::VouchForExpired(it)),
+            );
         } else if !world.is_posting_forgotten && (world.is_posted || self.paid() % 10 == 0) {
             actions.extend(self.dispute.choices.iter().copied().map(Action::Vouch));
         }
@@ -207,20 +267,29 @@ impl Search<'_> {
         let reading = |is_late: bool| before.reading.filter(|_| is_late);
         match action {
             Action::SendRow(has_currency, is_late) => {
-                let row = message(self.dispute.row.request(ACCOUNT, id(1), &mut [0; _]), has_currency);
+                let (buffer, annotations) = (&mut [0; _], self.annotations_of_row(has_currency));
+                let row = self.dispute.row.request(ACCOUNT, id(1), buffer);
                 let is_resolved = world.standing.is_some_and(|it| it != self.own_choice());
-                if (self.send(&row, reading(is_late)) == Outcome::RESOLVED) != is_resolved {
+                if (self.bank.send(row, &annotations, None, reading(is_late)).outcome == Outcome::RESOLVED)
+                    != is_resolved
+                {
                     return Err("the row is not `resolved` just when a choice stands");
                 }
             }
             Action::Send(number, is_late) => _ = self.send(&self.dispute.others[number], reading(is_late)),
             Action::Choose(choice, is_late) => {
                 world.standing =
-                    self.choose(ResolvingMode::Apply, choice, reading(is_late)).or(world.standing);
+                    self.choose(ResolvingMode::Apply, choice, reading(is_late), None).or(world.standing);
             }
             Action::Vouch(choice) => {
-                world.standing = self.choose(ResolvingMode::Vouch, choice, None).or(world.standing);
+                world.standing = self.choose(ResolvingMode::Vouch, choice, None, None).or(world.standing);
             }
+            Action::VouchForExpired(choice) => {
+                let remains = world.expired.and_then(|count| self.remains_after(count));
+                world.standing = self.choose(ResolvingMode::Vouch, choice, None, remains).or(world.standing);
+            }
+            // Earlier readings are tried beside the loss of all.
+            Action::Expire => (world.has_gap, world.expired, world.reading) = (true, Some(changes), None),
             Action::ReadArchive => world.reading = Some(self.bank.read_feed()),
             Action::LoseArchive => world.has_gap = true,
             Action::Forget => {
@@ -229,17 +298,23 @@ impl Search<'_> {
                 (world.forgettings, world.is_posting_forgotten) = (world.forgettings + 1, world.is_posted);
             }
         }
-        let posts_row =
-            self.bank.feed[changes..].iter().any(|it| it.kind == Kind::EVENT && it.amount == PAYMENT);
+        let is_row = |event: Event| (event.class, event.amount) == (EventClass::Row, PAYMENT);
+        let posting =
+            self.bank.feed[changes..].iter().find(|it| it.fact().is_some_and(|it| is_row(it.event)));
+        // A posting that names the hold shows it too.
+        let has_hold = self.bank.feed.iter().any(|it| it.kind.opens_hold() || it.kind.captures());
+        let posts_row = posting.is_some();
+        let lacks_hold = self.dispute.names_hold && !has_hold && posting.is_some_and(|it| it.id == id(1));
         world.is_posted |= posts_row;
         self.endings.extend(world.standing.map(|it| match it {
             Choice::Dismiss => "dismissed",
             Choice::Purchase(..) => "given a step",
             _ => "new",
         }));
-        let is_choice = matches!(action, Action::Choose(..) | Action::Vouch(_));
+        let is_choice = matches!(action, Action::Choose(..) | Action::Vouch(_) | Action::VouchForExpired(_));
         let breaches = [
             (self.paid() % 10 > PAYMENT || (posts_row && before.is_posted), "it is paid twice"),
+            (lacks_hold, "it is posted to a hold that its account never had"),
             (world.is_posted && self.paid() % 10 != PAYMENT, "its posting has moved nothing"),
             (before.standing.is_some() && world.standing != before.standing, "a second choice stands"),
             (
@@ -267,8 +342,29 @@ impl Search<'_> {
         self.bank.send(request, &annotations(*has_currency), None, reading).outcome
     }
 
+    fn annotations_of_row(&self, has_currency: bool) -> Annotations<'static> {
+        Annotations { is_row: self.dispute.names_hold, ..annotations(has_currency) }
+    }
+
+    /// What the archive has of the row's purchase once its first `count` changes have expired.
+    fn remains_after(&self, count: usize) -> Option<Late> {
+        let facts = Facts::of(id(1), &self.bank.feed[count..]);
+        (facts != Facts::default()).then_some(Late {
+            complete_before_millis: self.bank.read_feed().complete_before_millis,
+            branch: self.bank.ledger.lineage().newest()?,
+            record: Some((id(1), facts)),
+            ..Late::default()
+        })
+    }
+
     /// Sends the command twice, as `clockwork resolve` does. Returns the choice that the ledger then says stands.
-    fn choose(&mut self, mode: ResolvingMode, choice: Choice, reading: Option<Reading>) -> Option<Choice> {
+    fn choose(
+        &mut self,
+        mode: ResolvingMode,
+        choice: Choice,
+        reading: Option<Reading>,
+        remains: Option<Late>,
+    ) -> Option<Choice> {
         let choice = if let Choice::New(_) = choice { Choice::New(self.bank.fresh_id(7)) } else { choice };
         let record = |choice: Choice| {
             let ((id, event), Reading { length, complete_before_millis, .. }) =
@@ -287,13 +383,14 @@ impl Search<'_> {
         };
         let exception = Exception::new(self.dispute.row, Outcome::UNKNOWN);
         let command = Resolving {
-            own_record: record(self.own_choice()),
+            own_record: record(self.own_choice()).or(remains),
             remedys_record: record(choice),
             ..Resolving::new(mode, Resolution { key: ExceptionKey(1), choice }, id(1), &exception)
         };
         let buffer = &mut Vec::new();
         let request = command.request(ACCOUNT, self.bank.fresh_id(8), buffer);
-        let [_, second] = [(); 2].map(|()| self.bank.send(request, &annotations(true), None, None));
+        let annotations = self.annotations_of_row(true);
+        let [_, second] = [(); 2].map(|()| self.bank.send(request, &annotations, None, None));
         Some(Resolution::in_answer(&second.payload)?.choice)
     }
 }

@@ -16,7 +16,19 @@ fn no_order_loss_or_repeat_of_a_short_story_moves_wrong_money() {
 fn no_order_of_operators_senders_and_archives_posts_an_exception_twice_or_against_its_choice() {
     let totals = search_resolutions();
     // One hold has no other final row, so its row can never be `--new`.
-    assert_eq!((totals.breaches.first(), totals.finished), (None, 2));
+    assert_eq!((totals.breaches.first(), totals.finished), (None, 5));
+}
+
+#[test]
+fn both_halves_of_the_rule_about_rows_that_are_posted_elsewhere_are_needed() {
+    for bug in [Bug::ForgetMovedRow, Bug::MovePaidRow] {
+        plant(Some(bug));
+        let breaches = search_resolutions().breaches;
+        for dispute in ["a row that overtakes its forced hold", "a row and its advice"] {
+            let breach = format!("{dispute}: it is paid twice");
+            assert!(breaches.iter().any(|it| it.starts_with(&breach)), "with {bug:?}: {breaches:?}");
+        }
+    }
 }
 
 #[test]

@@ -7,7 +7,7 @@ use anyhow::ensure;
 use archive::{Archive, ArchiveError, Settlement};
 use client::{Outcome, Reply};
 use edge::Order;
-use types::Lineage;
+use types::{AccountId, Lineage, Request};
 
 use super::Sender;
 
@@ -15,7 +15,7 @@ const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 /// How long an archiver may take to start, to repair its archive, or to reach its bucket again.
 const TIME_TO_MEND: Duration = Duration::from_secs(15);
 
-/// The last word on each order, with the archive's help where the ledger needs it. One that is still `too_old` is so for good.
+/// The last word on each order, with the archive's help where the ledger needs it. One that is still `too_old` is for a person.
 pub fn deliver(sender: &mut Sender, archive: &Archive, orders: &[Order]) -> anyhow::Result<Vec<Reply>> {
     let mut replies = sender.settle_once(orders, |client, order| client.send(order.request()))?;
     let mut late: Vec<_> =
@@ -41,11 +41,8 @@ pub fn deliver(sender: &mut Sender, archive: &Archive, orders: &[Order]) -> anyh
 
 fn settle(sender: &mut Sender, archive: &Archive, late: &mut [(&Order, &mut Reply)]) -> anyhow::Result<()> {
     let requests = Vec::from_iter(late.iter().map(|(order, _)| order.request()));
-    let lineages =
-        sender.settle(&requests, |_| 0, |client, _, it| client.send(Lineage::request(it.account)))?;
-    let asked = Vec::from_iter(requests.into_iter().zip(lineages.iter().map(|read| &read.decision)));
     let mut wrapped = Vec::new();
-    for ((order, reply), settlement) in late.iter_mut().zip(patiently(|| archive.settle_all(&asked))?) {
+    for ((order, reply), settlement) in late.iter_mut().zip(sender.ask_archive(archive, &requests)?) {
         match settlement {
             Settlement::Reply(found) => **reply = found,
             Settlement::Send(word) => wrapped.push((order.request(), word, reply)),
@@ -56,6 +53,39 @@ fn settle(sender: &mut Sender, archive: &Archive, late: &mut [(&Order, &mut Repl
     })?;
     wrapped.into_iter().zip(replies).for_each(|((.., reply), found)| **reply = found);
     Ok(())
+}
+
+impl Sender {
+    /// What to do with each of these requests, if the ledger has forgotten its ID.
+    ///
+    /// The archive can speak for an ID only once it has passed that ID's time. One that the ledger has forgotten ahead of its own time,
+    /// during a false leap of the clocks, would have to wait for as long as the leap was, and so is `too_old`.
+    pub(crate) fn ask_archive(
+        &mut self,
+        archive: &Archive,
+        requests: &[Request],
+    ) -> anyhow::Result<Vec<Settlement>> {
+        let lineages =
+            self.settle(requests, |_| 0, |client, _, it| client.send(Lineage::request(it.account)))?;
+        let asked = Vec::from_iter(requests.iter().copied().zip(lineages.iter().map(|read| &read.decision)));
+        let mut settlements = patiently(|| archive.settle_all(&asked))?;
+        let unreached = Vec::from_iter(requests.iter().zip(&mut settlements).filter(|(request, settlement)| {
+        matches!(settlement, Settlement::Send(word) if word.complete_before_millis <= request.id.millis())
+    }));
+        let accounts = Vec::from_iter(unreached.iter().map(|(request, _)| request.account));
+        for ((request, settlement), now_millis) in unreached.into_iter().zip(self.ledger_times(&accounts)?) {
+            if now_millis.is_some_and(|it| it < request.id.millis()) {
+                *settlement = Settlement::Reply(Reply::Refused(Outcome::TOO_OLD));
+            }
+        }
+        Ok(settlements)
+    }
+
+    fn ledger_times(&mut self, accounts: &[AccountId]) -> anyhow::Result<Vec<Option<u64>>> {
+        let reads =
+            self.settle(accounts, |_| 0, |client, _, &it| client.send(Lineage::request_with_time(it)))?;
+        Ok(reads.iter().map(|read| Lineage::millis_in(read.decision.balance)).collect())
+    }
 }
 
 /// Looks in the archive, and again for a while after an error that may pass.

@@ -41,6 +41,8 @@ pub struct Case {
     pub(super) doubted_through: Slot,
     /// Whether it has ever been listed as `id_conflict`.
     pub(super) was_in_conflict: bool,
+    /// Whether it has ever been listed as `no_such_hold`.
+    pub(super) has_lacked_its_hold: bool,
     /// What a person has chosen.
     pub resolution: Option<Choice>,
     /// Whether the shard of its account has done as chosen, and keeps the choice.
@@ -77,11 +79,21 @@ impl Case {
         (self.resolution.is_some() || self.sent.exception.card.is_some()) && !self.is_bound
     }
 
-    /// Whether only its purchase's record shows this choice to be safe: that it has not been applied, and that no capture has paid it.
+    /// Whether it is the row of a plain hold, which its account must have had. The feed does not say so, but only such a row can
+    /// be `no_such_hold`, or come from a file without a currency.
+    pub(super) fn names_hold(&self) -> bool {
+        let is_row =
+            self.sent.exception.event.class == EventClass::Row && self.sent.exception.note.is_empty();
+        is_row && (self.has_lacked_its_hold || self.sent.currency().is_none())
+    }
+
+    /// Whether only its purchase's record shows this choice to be safe: that it has not been applied, and that nothing else has
+    /// paid it or has its reference.
     pub(super) fn needs_its_record(&self, choice: Choice) -> bool {
         match choice {
             Choice::Dismiss => false,
-            Choice::New(_) => !self.is_earlier_row(),
+            _ if self.sent.exception.event.class == EventClass::Row && !self.is_earlier_row() => true,
+            Choice::New(_) => false,
             _ => !is_lasting(self.sent.exception.reason),
         }
     }
@@ -242,6 +254,7 @@ impl Cases {
             last_seen: time,
             doubted_through: Slot(0),
             was_in_conflict: false,
+            has_lacked_its_hold: false,
             resolution: None,
             is_bound: false,
             account: sent.exception.card.is_none().then_some(sent.account),
@@ -256,6 +269,7 @@ impl Cases {
             case.doubted_through = case.doubted_through.max(unconfirmed_through.min(change.position.slot));
         }
         case.was_in_conflict |= sent.exception.reason == Outcome::ID_CONFLICT;
+        case.has_lacked_its_hold |= sent.exception.reason == Outcome::NO_SUCH_HOLD;
         if (is_allowed(&sent), time) > (is_allowed(&case.sent), case.last_seen) {
             (case.sent, case.last_seen) = (sent, time);
         }

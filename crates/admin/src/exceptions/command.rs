@@ -5,10 +5,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
-use archive::{Archive, ArchiveError, Settlement};
+use archive::{Archive, Settlement};
 use client::{Decision, Reply};
 use types::{
-    AccountId, Annotations, CardId, Choice, Lineage, Outcome, Resolution, Resolving, ResolvingMode,
+    AccountId, Annotations, CardId, Choice, Late, Lineage, Outcome, Resolution, Resolving, ResolvingMode,
     UpgradeState,
 };
 
@@ -91,7 +91,8 @@ pub(super) fn send_choices(
         && !open.is_empty()
     {
         let replies = sender.settle_once(&open, |client, it| {
-            let client = client.with_annotations(&it.case.sent.reference());
+            let is_row = it.case.names_hold();
+            let client = client.with_annotations(&Annotations { is_row, ..it.case.sent.reference() });
             client.send(it.command.request(it.account, client.new_id(), &mut Vec::new()))
         })?;
         if replies.iter().any(|reply| reply.outcome() == Outcome::ARCHIVE_BEHIND) {
@@ -147,14 +148,9 @@ impl Attempt<'_> {
         archive: &Archive,
         refusal: Outcome,
     ) -> anyhow::Result<Option<Ending>> {
-        let lineage =
-            sender.settle([&self.account], |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
-        let settle = |choice| {
-            let Some(remedy) = self.case.remedy(choice) else { return Ok(None) };
-            patiently(|| match archive.settle_all(&[(remedy.order.request(), &lineage[0].decision)]) {
-                Err(ArchiveError::TooMany) => Ok(Some(Settlement::Reply(Reply::Refused(Outcome::TOO_OLD)))),
-                found => Ok(found?.pop()),
-            })
+        let mut settle = |choice| {
+            let Some(remedy) = self.case.remedy(choice) else { return anyhow::Ok(None) };
+            Ok(sender.ask_archive(archive, &[remedy.order.request()])?.pop())
         };
         let (choice, reason) = (self.command.resolution.choice, self.case.sent.exception.reason);
         let brought = |it: &Resolving| (it.mode, it.own_record.is_some(), it.remedys_record.is_some());
@@ -182,7 +178,10 @@ impl Attempt<'_> {
                     (ResolvingMode::Keep, self.command.own_choice());
                 return Ok(None);
             }
-            _ if is_vouched => self.command.mode = ResolvingMode::Vouch,
+            _ if is_vouched => {
+                (self.command.mode, self.command.own_record) =
+                    (ResolvingMode::Vouch, self.remains(sender, archive)?);
+            }
             _ => {}
         }
         match remedys {
@@ -193,5 +192,15 @@ impl Attempt<'_> {
             _ => {}
         }
         Ok((refusal == Outcome::TOO_OLD && brought(&self.command) == before).then_some(Err(refusal)))
+    }
+
+    /// A person's word stands only for what the archive has lost. The ledger checks the choice against the rest.
+    fn remains(&self, sender: &mut Sender, archive: &Archive) -> anyhow::Result<Option<Late>> {
+        let Resolving { purchase, note: 0, .. } = self.command else { return Ok(None) };
+        let lineage =
+            sender.settle([&self.account], |_| 0, |client, _, &it| client.send(Lineage::request(it)))?;
+        let remains = patiently(|| archive.remains_of(self.account, purchase, &lineage[0].decision))?;
+        // The ledger takes no word about an ID whose time the archive has yet to pass.
+        Ok(remains.filter(|it| purchase.millis() < it.complete_before_millis))
     }
 }

@@ -7,7 +7,7 @@ use types::{Currency, Outcome};
 pub fn explain(reason: Outcome) -> &'static str {
     match reason {
         Outcome::ID_CONFLICT => {
-            "its step or its reference has been used for another event, it was dismissed on an unknown card, or its purchase has had a row without a reference"
+            "its step or its reference has been used for another event, it was dismissed on an unknown card, its step's row was posted elsewhere, or its purchase has had a row without a reference"
         }
         Outcome::NO_CURRENCY => "its account has no currency; set one, and send it again",
         Outcome::OTHER_CURRENCY => "its account has another currency; correct it, and send it again",
@@ -25,7 +25,7 @@ pub fn explain(reason: Outcome) -> &'static str {
         }
         Outcome::OUT_OF_RANGE => "it would take the balance out of its range",
         Outcome::TOO_OLD => {
-            "the archive does not reach back to its purchase without a gap, so it may have been posted"
+            "the archive cannot give its purchase's whole record, as after a gap, so it may have been posted"
         }
         Outcome::INVALID => {
             "the ledger cannot take it, as when the time in its ID is yet to come, or a row lacks its step or its reference"

@@ -120,7 +120,7 @@ impl<'a> Resolver<'a> {
             "nothing was done, since it is only about a pending refund; give a step from A01 to A99"
         );
         ensure!(
-            !event.lacks_step_or_reference() && !event.has_a_name(),
+            !event.may_be_vague(),
             "nothing was done, since only a row with a step and a reference can be posted; send it again with both, and --dismiss this one"
         );
         remedy.check().map_err(|why| anyhow!("nothing was done, since {why}"))?;
@@ -133,10 +133,7 @@ impl<'a> Resolver<'a> {
         }
         ensure!(choice != case.own_choice() || !case.is_earlier_row(), refusal(choice, reason));
         // Under its own ID it meets the other messages of its purchase, which would otherwise be posted beside it.
-        if note.is_empty()
-            && choice != case.own_choice()
-            && self.belongs_to_its_own_step(case, account, is_new)?
-        {
+        if note.is_empty() && choice != case.own_choice() && self.belongs_to_its_own_step(case, account)? {
             ensure!(
                 is_new,
                 "nothing was done, since it can be applied under its own ID and step; give those, or --dismiss"
@@ -182,14 +179,12 @@ impl<'a> Resolver<'a> {
     }
 
     /// Whether its own step can take it, now or once its cause has passed, and so may have another message about its payment.
-    fn belongs_to_its_own_step(&self, case: &Case, account: AccountId, is_new: bool) -> anyhow::Result<bool> {
+    fn belongs_to_its_own_step(&self, case: &Case, account: AccountId) -> anyhow::Result<bool> {
         let (Exception { event, reason, .. }, purchase) = (&case.sent.exception, case.sent.purchase);
         match *reason {
             // An ID that is further ahead than a hold lasts comes from no clock.
             Outcome::INVALID => Ok(event.check().is_ok()
                 && purchase.millis() < case.last_seen.millis() + cards::HOLD_LIFETIME_MILLIS),
-            // The network may have given one ID to two purchases.
-            Outcome::ID_CONFLICT if !is_new => Ok(false),
             Outcome::MAY_BE_CAPTURED | Outcome::TOO_OLD | Outcome::ID_CONFLICT => {
                 let reach = |view: &View| Ok((view.coverage()?, view.unconfirmed_through()));
                 let (coverage, unconfirmed) = patiently(|| self.archive.read(reach))?;
@@ -276,6 +271,13 @@ fn refusal(choice: Choice, reason: Outcome) -> String {
         (Choice::New(_), Outcome::MAY_BE_CAPTURED) => {
             "a gateway may still capture this payment from the row's hold, and it would be posted twice; give that hold as --purchase \
              with a free --step, after reversing any capture that is this payment, or clearing the row of any that is not"
+        }
+        (Choice::Purchase(..), Outcome::MAY_BE_CAPTURED) => {
+            "its own hold or that purchase has a capture that may be this payment; reverse that capture if it is, or give the row \
+             its own hold as --purchase with a free --step"
+        }
+        (_, Outcome::OVERTAKEN) => {
+            "a message of its own step has posted this payment, which would be posted twice; give its own ID and step, or --dismiss"
         }
         (Choice::Purchase(..), Outcome::UNKNOWN_HOLD) => {
             "its account has had no purchase and no hold with that ID; check the ID, or give --new for a purchase of its own"

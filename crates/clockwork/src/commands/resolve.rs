@@ -23,7 +23,8 @@ It exits with 1, and says why, if:
   - the event can be applied under its own ID and step, and you chose others. --new then uses its
     own;
   - the chosen step does not take it, or a row's chosen purchase does not exist;
-  - --new could be paid again by a capture of the row's plain hold;
+  - a message or a capture of the row's own purchase has paid it, or --new could be paid again by a
+    capture of its plain hold;
   - --dismiss would drop another listed exception, or hide a posting.";
 
 #[derive(Debug, clap::Args)]

@@ -266,8 +266,9 @@ impl Operation {
             PostRefund { account, id, amount: Amount(amount), pending, .. } =>
                 instruct(account, id, I::PostRefund { amount, pending: pending.map(|pending| pending.0) }),
             Event { account, id, step, class, amount, fee, refund, partial, keep_hold, ref digest, .. } => {
-                let event = types::Event::new(step.0, class.into(), amount.0).digesting(digest).ending_hold_unless(keep_hold);
-                Order::event(AccountId(account.0), id.0, &types::Event { fee: fee.0, is_refund: refund, up_to: partial, ..event })
+                let event = types::Event::new(step.0, class.into(), amount.0).ending_hold_unless(keep_hold);
+                let event = types::Event { fee: fee.0, is_refund: refund, up_to: partial, ..event };
+                Order::copy_of(event.request_digesting(digest, AccountId(account.0), id.0, &mut Vec::new()))
             }
             SetCurrency { account, id, currency } => instruct(account, id, I::SetCurrency(currency.into())),
             CloseAccount { account, id } => instruct(account, id, I::CloseAccount),

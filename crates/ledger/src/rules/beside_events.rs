@@ -3,7 +3,7 @@
 //! An account that has had no row, and an ID that has had no event, need no record, and are decided as if there were no events.
 
 use cards::{Admission, Record};
-use types::{Capture, Event, EventClass, Fact, Kind, Outcome, Request, RequestId, RulesVersion, Step};
+use types::{Capture, Event, EventClass, Fact, Facts, Kind, Outcome, Request, RequestId, RulesVersion, Step};
 
 use super::{Change, State, Valid};
 use crate::annex::{History, Hold};
@@ -24,6 +24,8 @@ pub enum Beside {
         id: RequestId,
         /// The hold's record, if that may have a row.
         purchase: Option<Purchase>,
+        /// Its rows that a person has posted under other IDs, if the request is a capture or a posting.
+        moved: Vec<Event>,
     },
     /// It stands for a row of this hold from before the upgrade.
     EarlierRow(RequestId),
@@ -46,6 +48,10 @@ impl State {
                 (Some(_), _) if kind.is_reversal() => {}
                 _ => return Err(Outcome::ID_CONFLICT),
             }
+        }
+        // It would be too late beside such a row, and nothing would end it.
+        if kind.opens_hold() && !self.rows_moved_out_of(valid, id).is_empty() {
+            return Err(Outcome::ID_CONFLICT);
         }
         let hold = match kind {
             Kind::CLOSE_HOLD => request.hold().filter(|&hold| history_of(hold) == Some(History::Events)),
@@ -78,7 +84,8 @@ impl State {
             .or_else(|refusal| if self.needs_record(valid, hold) { Err(refusal) } else { Ok(None) })?;
         self.check_share(valid)?;
         self.note_for_hold(valid, hold)?;
-        Ok(Beside::Hold { id: hold, purchase })
+        let moved = if kind.captures() { self.rows_moved_out_of(valid, hold) } else { Vec::new() };
+        Ok(Beside::Hold { id: hold, purchase, moved })
     }
 
     /// Whether the record of `hold` can bear on the request's answer. It can only once a row or a message has posted money.
@@ -130,13 +137,13 @@ impl Beside {
         earlier: &Earlier,
         plainly: impl FnOnce(&mut LiveAccount) -> Decided,
     ) -> Decided {
-        let (id, purchase) = match self {
+        let (id, purchase, moved) = match self {
             Self::Nothing => return plainly(live),
             Self::EarlierRow(hold) => return plainly(live).inspect(|_| live.note_row(*hold)),
             Self::Events(purchase) => {
                 return decide_as_event(live, valid, earlier, purchase.clone());
             }
-            Self::Hold { id, purchase } => (*id, purchase),
+            Self::Hold { id, purchase, moved } => (*id, purchase, moved),
         };
         let Request { kind, amount, .. } = valid.command.request;
         let reversed = earlier.capture().map(|(_, capture)| capture).filter(|_| kind.is_reversal());
@@ -145,10 +152,11 @@ impl Beside {
             _ => earlier.left_of(kind, amount),
         };
         let capture = Capture { amount: left, is_refund: kind == Kind::POST_REFUND };
-        match (purchase.as_ref().map(|it| it.record(valid.rules)), reversed) {
+        let empty = || (!moved.is_empty()).then(|| Record::under(valid.rules, Facts::default()));
+        match (purchase.as_ref().map(|it| it.record(valid.rules)).or_else(empty), reversed) {
             (Some(record), Some(reversed)) if left < reversed.amount => record.check_reversal_of(reversed)?,
             (Some(record), None) if kind != Kind::CAPTURE || live.has_hold(id) => {
-                record.check_capture(capture)?
+                record.check_capture_beside(capture, moved)?
             }
             _ => {}
         }

@@ -28,7 +28,7 @@ impl State {
     /// Returns the event's stored response, old or new, or the refusal.
     pub(super) fn take_event(&mut self, valid: &Valid, event: Event) -> Result<StoredResponse, Outcome> {
         let id = valid.command.request.id;
-        let sent = Fact::sent_in(&valid.command.request).expect("it carries the event");
+        let sent = self.as_new(Fact::sent_in(&valid.command.request).expect("it carries the event"));
         let is_resolved =
             |event| self.choice_for(&valid.command, (id, event), (0, 0), valid.currency).is_some();
         let may_be_dismissed = !valid.is_remedy
@@ -56,7 +56,12 @@ impl State {
             self.check_fence(valid, &event)?;
             let is_posted =
                 self.is_reference_used(valid, &record, &event) && !Bug::PostReferenceAgain.is_planted();
-            if is_posted || (!valid.is_remedy && (may_be_dismissed || self.doubts(valid, &record, &sent))) {
+            let is_doubted = || {
+                may_be_dismissed
+                    || self.doubts(valid, &record, &sent)
+                    || self.is_paid_by_a_moved_row(valid, &record, &event)
+            };
+            if is_posted || (!valid.is_remedy && is_doubted()) {
                 admission = Admission::Refused(Outcome::ID_CONFLICT);
             }
         }
@@ -74,6 +79,17 @@ impl State {
         purchase.add(self.as_answer(&answer, id));
         row.into_iter().for_each(|row| self.live(row, valid.now_millis).keep_copy(id, &purchase));
         Ok(answer)
+    }
+
+    /// No sender names a row any more, so one that is new has come with its own step.
+    pub(super) fn as_new(&self, sent: Fact) -> Fact {
+        let has_step = self.rules >= RulesVersion::RELEASE_0_6 && sent.event.step != Step::UNNUMBERED;
+        if has_step { sent.with_its_own_step() } else { sent }
+    }
+
+    /// An exception or a resolution has only the event, whose step may have stood in for none.
+    pub(super) fn as_listed(&self, event: Event) -> Fact {
+        if event.may_lack_its_step() { Fact::of(event) } else { self.as_new(Fact::of(event)) }
     }
 
     /// Refuses a new event for which release 0.3 may have made a choice. A request had none but its dismissal, as a conflict.
@@ -104,7 +120,7 @@ impl State {
         let has_no_step = |it: &Fact| it.is_named_row() || it.event.step == Step::UNNUMBERED;
         let may_be = |it: &Resolved| {
             let is_alike =
-                (has_no_step(sent) || has_no_step(&Fact::of(it.event)) || record.is_vague(&it.event))
+                (has_no_step(sent) || has_no_step(&self.as_listed(it.event)) || record.is_vague(&it.event))
                     && cards::may_be_one_payment(&sent.event, &it.event);
             let counts = match it.choice {
                 Choice::Dismiss if it.card == 0 || self.rules >= RulesVersion::RELEASE_0_5 => {

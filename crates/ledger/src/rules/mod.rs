@@ -10,6 +10,8 @@
 mod beside_events;
 mod effort;
 mod events;
+mod moved_rows;
+mod padded;
 mod records;
 mod resolving;
 mod room;
@@ -292,6 +294,13 @@ impl State {
         if self.accounts.count() == 0 && self.fence.is_default() { Fence::NEEDLESS } else { **self.fence }
     }
 
+    /// Keeps that from being lost with the first account. From rules 11 on this is done as each entry begins, so that it does not
+    /// matter by which way the account is opened.
+    fn settle_fence(&mut self) {
+        let fence = self.fence();
+        self.fence.set(fence);
+    }
+
     /// How much of `account_memory` is taken.
     pub fn account_bytes(&self) -> u64 {
         self.bytes_without_annexes() + self.accounts.annexes().charged_bytes()
@@ -512,6 +521,9 @@ impl State {
         now_millis: u64,
     ) -> Result<StoredResponse, Outcome> {
         let valid = self.validate(command, framed, now_millis)?;
+        if let Some(encoded) = self.as_stored_with_padding(command, &valid)? {
+            return self.change_in_place_of(command, encoded, framed, now_millis);
+        }
         let answered = self.change_valid(&valid);
         if let (Change::Event(event), Err(refusal)) = (valid.change, answered)
             && event.is_exception(refusal)
@@ -692,9 +704,8 @@ impl State {
     ) -> Result<StoredResponse, Outcome> {
         let &Valid { ref command, change, terms, framed, .. } = valid;
         let Request { kind, id, account, .. } = command.request;
-        if self.accounts.count() == 0 && self.rules >= RulesVersion::RELEASE_0_5 && kind != Kind::AUTHORIZE {
-            let fence = self.fence();
-            self.fence.set(fence);
+        if self.accounts.count() == 0 && self.rules == RulesVersion::RELEASE_0_5 && kind != Kind::AUTHORIZE {
+            self.settle_fence();
         }
         let transfer = valid.transfer(framed.slot);
         transfer.iter().try_for_each(|it| self.admit_debt(it))?;

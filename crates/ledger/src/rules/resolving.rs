@@ -220,31 +220,35 @@ impl State {
         let is_doubted = match note {
             0 => {
                 self.is_dismissed_on_a_card(own, event)
+                    || self.is_paid_by_a_moved_row(own, record, &event)
                     || self.is_row_in_conflict(own, record, resolving, remedy)
             }
-            _ => self.rules >= RulesVersion::RELEASE_0_5 && self.doubts(own, record, &Fact::of(event)),
+            _ => self.rules >= RulesVersion::RELEASE_0_5 && self.doubts(own, record, &self.as_listed(event)),
         };
         if is_doubted && !knows_conflict { Err(Outcome::POSTED_OTHERWISE) } else { Ok(()) }
     }
 
-    /// Rules 9, 10 and 13 of purchases, which no person can overrule.
+    /// Rules 9, 10, 13 and 14 of purchases, which no person can overrule.
     fn check_row(&self, own: &Valid, record: &Record, resolving: &Resolving) -> Result<(), Outcome> {
         let &Resolving { purchase, event: row, resolution: Resolution { choice, .. }, .. } = resolving;
-        if (row.lacks_step_or_reference() || row.has_a_name()) && !Bug::TakeVagueRow.is_planted() {
+        if (row.lacks_step_or_reference() || self.as_listed(row).is_named_row())
+            && !Bug::TakeVagueRow.is_planted()
+        {
             return Err(Outcome::INVALID);
         } else if self.is_reference_used(own, record, &row) && !Bug::PersonOverrulesReference.is_planted() {
             return Err(Outcome::ID_CONFLICT);
         }
+        let names_hold = own.is_row && self.rules >= RulesVersion::RELEASE_0_6;
         if let Choice::Purchase(id, _) = choice
-            && id != purchase
+            && (id != purchase || names_hold)
             && let target = self.about(own, id, row, resolving.remedys_record.clone())
             && !self.lacks_record(&target, id)?
             && self.is_unknown(&self.purchase(&target, id)?.record(own.rules))
             && !Bug::ResolveIntoNothing.is_planted()
         {
-            return Err(Outcome::UNKNOWN_HOLD);
+            return Err(if id == purchase { Outcome::NO_SUCH_HOLD } else { Outcome::UNKNOWN_HOLD });
         }
-        Ok(())
+        self.check_move(record, resolving)
     }
 
     fn keep_for_all(&mut self, dismissal: Resolved) -> Result<Ending, Outcome> {
@@ -291,7 +295,7 @@ impl State {
         (id, remedy): (RequestId, Event),
     ) -> bool {
         let (sent, target) =
-            (Fact::of(resolving.event), self.about(own, id, remedy, resolving.remedys_record.clone()));
+            (self.as_listed(resolving.event), self.about(own, id, remedy, resolving.remedys_record.clone()));
         sent.event.class == EventClass::Row
             && (record.admit_sent(&sent, false) == Admission::Refused(Outcome::ID_CONFLICT)
                 || self.doubts(own, record, &sent)
@@ -301,7 +305,7 @@ impl State {
     }
 
     /// A request is an exception only as a conflict, so one like it in the record is not this one.
-    fn is_applied(&self, own: &Valid, event: Event, record: Option<&Record>) -> bool {
+    pub(super) fn is_applied(&self, own: &Valid, event: Event, record: Option<&Record>) -> bool {
         let currency = self.find_account(&own.command).and_then(|row| self.accounts.get(row).currency());
         let is_known = match record {
             Some(record) => matches!(record.admit(&event, false), Admission::Repeat(_)),

@@ -13,6 +13,9 @@ const SWEPT_FOR_ROOM: u64 = 4_096;
 impl State {
     /// Does a bounded part of what time has made due.
     pub fn begin_entry(&mut self, now_millis: u64) {
+        if self.rules >= types::RulesVersion::RELEASE_0_6 && self.accounts.count() == 0 {
+            self.settle_fence();
+        }
         self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
         self.swept_for_room = 0;
         self.accounts.annexes_mut().begin_entry();

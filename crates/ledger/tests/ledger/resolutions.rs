@@ -4,8 +4,9 @@ use clockwork_ledger::{PartKey, RESOLUTION_BYTES};
 use types::EventClass::{Advice, Request, Reversal, Row};
 use types::feed::Detail;
 use types::{
-    AccountId, Choice, Currency, Event, Exception, ExceptionKey, Instruction, Kind, Outcome, RequestId,
-    Resolution, Resolving, ResolvingMode, RulesVersion, Settings, ShardId, Step,
+    AccountId, Branch, Choice, Currency, Event, Exception, ExceptionKey, Instruction, Kind, LateStep,
+    Outcome, RequestId, Resolution, Resolving, ResolvingMode, RulesVersion, Settings, ShardId, Step,
+    UnixTime,
 };
 
 use crate::clearing::forget;
@@ -456,5 +457,63 @@ fn a_shard_that_is_migrated_from_rules_8_waits_for_binding_through_a_checkpoint_
         let outcome = shard.ask(&event_of(1, id(1), row(7), EUROS)).outcome;
         assert_eq!(outcome, if is_bound { Outcome::OK } else { Outcome::ARCHIVE_BEHIND });
         about_the_fence(shard, ResolvingMode::EndBinding, 0);
+    }
+}
+
+/// The digest of the first has the mark of a file's name.
+const REFERENCES: [&str; 2] = ["74000007005123454316645", "74000007005123400000001"];
+
+#[test]
+fn a_reference_that_looks_like_a_name_is_posted_and_resolved_like_any_other() {
+    let shipment = |step: u8, reference| {
+        Event::new(Step::presentment(step).unwrap(), Row, step.into()).digesting(reference)
+    };
+    assert!(shipment(1, REFERENCES[0]).has_a_name());
+    for [first, second] in [REFERENCES, [REFERENCES[1], REFERENCES[0]]] {
+        let first = Event { is_final: true, ..shipment(1, first) };
+        let as_sent = Choice::Purchase(id(1), shipment(2, second).step);
+        for (ask, is_late) in [
+            (event_of(1, id(1), shipment(2, second), EUROS), false),
+            (event_of(1, id(1), shipment(2, second), EUROS), true),
+            (choose(1, id(1), shipment(2, second), as_sent), false),
+            (choose(1, id(1), shipment(2, second), Choice::New(id(2))), false),
+        ] {
+            let shard = &mut shard(tiny(), 1);
+            shard.ask(&event_of(1, id(1), first, EUROS));
+            is_late.then(|| forget(shard, id(1)));
+            let reply = if is_late { send_late(shard, &mut Vec::new(), &ask) } else { shard.ask(&ask) };
+            assert_eq!((reply.outcome, reply.balance), (Outcome::OK, 97));
+            let corrected = event_of(1, id(1), shipment(3, second), EUROS);
+            assert!(is_late || shard.ask(&corrected).outcome == Outcome::ID_CONFLICT);
+        }
+    }
+}
+
+#[test]
+fn a_padded_reference_that_release_0_4_has_stored_is_repeated_and_never_posted_again() {
+    let padded = |step, text| {
+        let row = Event::new(Step::presentment(step).unwrap(), Row, 7);
+        Ask::from(row.request_digesting(text, AccountId(1), id(1), &mut Vec::new())).annotated(EUROS, false)
+    };
+    let stored = Event { digest: Event::digest_of(&[b"74  "]), ..Event::new(Step::P01, Row, 7) };
+    for is_late in [false, true] {
+        let (shard, archive) = (&mut shard_under(RulesVersion::CHECKED, tiny(), 1), &mut Vec::new());
+        let first = shard.ask(&event_of(1, id(1), stored, EUROS));
+        shard.rules = RulesVersion::CURRENT;
+        is_late.then(|| forget(shard, id(1)));
+        let mut send =
+            |shard: &mut Shard, ask| if is_late { send_late(shard, archive, &ask) } else { shard.ask(&ask) };
+        assert!(is_late || send(shard, padded(1, "74  ")) == first);
+        assert_eq!(send(shard, padded(3, "75  ")).balance, 86);
+        assert_eq!(send(shard, padded(4, "75")).outcome, Outcome::ID_CONFLICT);
+        assert_eq!(send(shard, padded(2, "74  ")).outcome, Outcome::ID_CONFLICT);
+        // Whoever resolves that must meet the stored reference too.
+        archive.extend(shard.take_changes());
+        let listed = archive.iter().rfind(|it| it.kind == Kind::EXCEPTION).unwrap();
+        assert!(
+            matches!(listed.detail.as_deref(), Some(Detail::Exception(it)) if it.event.digest == stored.digest)
+        );
+        let step = LateStep::of(&padded(1, "74  ").request(), archive, UnixTime(0), Branch::default());
+        assert!(matches!(step, LateStep::Answered { change, .. } if change.balance == first.balance));
     }
 }

@@ -1,4 +1,4 @@
-//! Authorizations are decided in runs. With an archive's word, the same ones go the general way, and must leave the same.
+//! Authorizations are decided in runs, and they and openings have a short way. With an archive's word, the same ones go the general way, and must leave the same.
 
 use std::collections::BTreeMap;
 
@@ -6,7 +6,7 @@ use clockwork_ledger::{PartKey, Stats};
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use types::{Instruction, Kind, Late, RequestId, Settings};
+use types::{AccountId, Instruction, Kind, Late, RequestId, Resolving, ResolvingMode, Settings};
 
 use crate::support::{Ask, Shard};
 
@@ -63,7 +63,7 @@ impl Traffic {
 /// An archive's word counts for nothing while the table has the ID.
 fn in_the_general_way(ask: &Ask, now_millis: u64) -> Ask {
     let is_remembered = ask.id.millis() + WINDOW_MILLIS >= now_millis;
-    if ask.request().kind.base() == Kind::AUTHORIZE && is_remembered {
+    if matches!(ask.request().kind.base(), Kind::AUTHORIZE | Kind::OPEN) && is_remembered {
         ask.late(Late::default())
     } else {
         ask.clone()
@@ -119,5 +119,43 @@ fn runs_leave_what_single_commands_leave_through_forgetting_undoing_and_snapshot
             (seed == 1, seed < 3),
             "seed {seed}"
         );
+    }
+}
+
+#[test]
+fn the_short_way_leaves_what_the_general_way_leaves_from_a_shards_first_entry_on() {
+    let settings = Settings {
+        account_memory: 1 << 20,
+        id_memory: 1 << 20,
+        retry_window_millis: WINDOW_MILLIS,
+        ..Settings::default()
+    };
+    let is_bound = Resolving::without_exception(ResolvingMode::AskIfBound, 0);
+    let is_bound = Ask::from(is_bound.request(AccountId(1), RequestId(0), &mut Vec::new()));
+    for seed in 0..64 {
+        let mut traffic = Traffic { random: Xoshiro256PlusPlus::seed_from_u64(seed), sent: Vec::new() };
+        let mut shards = [settings; 2].map(Shard::new);
+        shards.iter_mut().for_each(|shard| shard.ledger.leave_trails());
+        // A shard may get nothing but payments at first, and then nothing but those and openings.
+        let ends = [(); 2].map(|()| traffic.random.random_range(0..5));
+        for step in 0..12 {
+            let is_due = |ask: &Ask| match ask.request().kind.base() {
+                Kind::AUTHORIZE => true,
+                Kind::OPEN => step >= ends[0],
+                _ => step >= ends[0] + ends[1],
+            };
+            let (count, now_millis) =
+                (*[1, 20, 600].choose(&mut traffic.random).unwrap(), shards[0].now_millis);
+            let asks = Vec::from_iter((0..count).map(|_| traffic.next(now_millis)).filter(is_due));
+            let wrapped = Vec::from_iter(asks.iter().map(|ask| in_the_general_way(ask, now_millis)));
+            let [short, general] = &mut shards;
+            let [left, expected] = [(short, asks), (general, wrapped)].map(|(shard, asks)| {
+                let replies = shard.apply_frames(&[&[asks, vec![is_bound.clone()]].concat()]);
+                shard.now_millis += 1;
+                shard.snapshot(4_096);
+                (replies, shard.take_changes(), stored(shard))
+            });
+            assert!(left == expected, "seed {seed}, step {step}");
+        }
     }
 }

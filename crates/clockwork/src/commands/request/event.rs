@@ -46,9 +46,12 @@ pub struct Args {
 impl Args {
     pub fn prepare(&self) -> Ready<'_> {
         let event = Event::new(self.step, self.class, self.amount).ending_hold_unless(self.keep_hold);
-        let event = Event { fee: self.fee, is_refund: self.refund, up_to: self.up_to, ..event }
-            .digesting(self.digest.as_deref().unwrap_or_default());
+        let event = Event { fee: self.fee, is_refund: self.refund, up_to: self.up_to, ..event };
+        let text = self.digest.as_deref().unwrap_or_default();
         let annotations = self.reference.annotations(Some(self.currency));
-        self.target.ready(|account| Order::event(account, self.purchase, &event).annotated(&annotations))
+        self.target.ready(|account| {
+            Order::copy_of(event.request_digesting(text, account, self.purchase, &mut Vec::new()))
+                .annotated(&annotations)
+        })
     }
 }
