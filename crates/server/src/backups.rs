@@ -4,12 +4,17 @@
 //! showing its age after the follower has died.
 
 use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use net::metrics::Exposition;
 use serde::{Deserialize, Serialize};
 use types::{Slot, UnixTime};
 
-static LATEST: Mutex<Option<Restorable>> = Mutex::new(None);
+/// A follower calls four times a second. What it has not repeated for this long gives way to any other word.
+const STANDS_FOR: Duration = Duration::from_secs(2);
+
+/// With when it was told.
+static LATEST: Mutex<Option<(Restorable, Instant)>> = Mutex::new(None);
 
 /// The latest moment that a continuous backup can restore.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +23,7 @@ pub struct Restorable {
     pub slot: Slot,
     /// What the wall clocks said then.
     pub time: UnixTime,
-    /// When the latest gap between the kept moments began.
+    /// When the latest gap between the kept moments ended, or damage that costs some of them was found.
     pub last_gap: Option<UnixTime>,
 }
 
@@ -28,18 +33,20 @@ impl Restorable {
         let seconds = |time: UnixTime| time.millis() as f64 / 1e3;
         let help = "What the clocks said at the latest moment that the continuous backup can restore, or 0 if it has none";
         page.gauge("backup_restorable_timestamp_seconds", help, seconds(self.time));
-        let help = "When the latest gap between the kept moments began, or 0 if there is none";
+        let help = "When the latest gap between the kept moments ended or was found, or 0 if there is none";
         page.gauge("backup_gap_timestamp_seconds", help, self.last_gap.map_or(0.0, seconds));
     }
 }
 
-/// Of several followers, the one that has got furthest counts.
+/// Of several followers, the one that has got furthest counts. A follower that finds damage takes its word back.
 pub(crate) fn note(told: Restorable) {
     let mut latest = LATEST.lock().expect("nothing panics while it has this lock");
-    *latest = latest.iter().copied().chain([told]).max_by_key(|it| it.slot);
+    if latest.is_none_or(|(known, since)| known.slot <= told.slot || since.elapsed() > STANDS_FOR) {
+        *latest = Some((told, Instant::now()));
+    }
 }
 
 /// `None` if no follower has called since this process started.
 pub(crate) fn latest() -> Option<Restorable> {
-    *LATEST.lock().expect("nothing panics while it has this lock")
+    LATEST.lock().expect("nothing panics while it has this lock").map(|(it, _)| it)
 }

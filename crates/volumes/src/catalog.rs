@@ -22,11 +22,14 @@ pub struct Catalog {
     pub bases: BTreeMap<Id, Base>,
     /// Those that some log has shown.
     pub splits: BTreeSet<Split>,
+    /// The segments and bases that could not be read whole. No moment rests on them, but they stay, as they may read again.
+    pub damaged: BTreeSet<Name>,
 }
 
 impl Catalog {
     /// Notes that the file exists.
     pub fn add(&mut self, name: Name) {
+        self.damaged.remove(&name);
         match name {
             Name::Volume(opening) => _ = self.volumes.insert(opening.id, opening),
             Name::Summary(id, span) => _ = self.summaries.insert(id, span),
@@ -39,8 +42,12 @@ impl Catalog {
 
     /// Notes that the file is gone.
     pub fn remove(&mut self, name: Name) {
+        self.damaged.remove(&name);
         match name {
-            Name::Volume(opening) => _ = (self.volumes.remove(&opening.id), self.listed.remove(&opening.id)),
+            Name::Volume(Opening { id, .. }) => {
+                _ = (self.volumes.remove(&id), self.listed.remove(&id));
+                self.damaged.retain(|it| !matches!(it, Name::Segment(segment) if segment.volume == id));
+            }
             Name::Summary(id, _) => _ = self.summaries.remove(&id),
             Name::Attempt(id) => _ = self.attempts.remove(&id),
             Name::Base(base) => _ = self.bases.remove(&base.id),
@@ -49,15 +56,30 @@ impl Catalog {
         }
     }
 
+    /// What it would be if every file were as its name, or its volume's summary, says.
+    pub fn as_named(&self) -> Self {
+        let mut named = Self { damaged: BTreeSet::new(), ..self.clone() };
+        named.listed.retain(|volume, _| !self.summaries.contains_key(volume));
+        named
+    }
+
+    /// The files of the index whose names say all.
+    pub fn markers(&self) -> impl Iterator<Item = Name> {
+        let summaries = self.summaries.iter().map(|(&id, &span)| Name::Summary(id, span));
+        let splits = self.splits.iter().copied().map(Name::Split);
+        splits.chain(self.volumes.values().copied().map(Name::Volume)).chain(summaries)
+    }
+
     /// The volumes of which nothing is known until their folders are listed.
     pub fn unsummarized(&self) -> impl Iterator<Item = Id> {
         self.volumes.keys().copied().filter(|id| !self.summaries.contains_key(id))
     }
 
-    /// The segments of a listed volume, in order. Those that have been packed into another are left out.
+    /// The segments of a listed volume, in order. Those that are damaged, or have been packed into another, are left out.
     pub fn segments(&self, volume: Id) -> Vec<Segment> {
         let mut segments: Vec<Segment> = Vec::new();
-        for &next in self.listed.get(&volume).into_iter().flatten() {
+        let listed = self.listed.get(&volume).into_iter().flatten();
+        for &next in listed.filter(|&&it| !self.damaged.contains(&Name::Segment(it))) {
             segments.pop_if(|last| last.span.after == next.span.after);
             if segments.last().is_none_or(|last| last.span.last < next.span.last) {
                 segments.push(next);

@@ -5,11 +5,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use types::{ShardId, Slot, Split, UnixTime};
 
 use crate::catalog::Catalog;
-use crate::names::{Base, Id, Span};
+use crate::names::{Base, Id, Name, Span};
 
 /// As much of one volume as has no hole.
 #[derive(Clone, Debug)]
@@ -24,6 +25,8 @@ pub struct Stretch {
     pub bases: Vec<Base>,
     /// The first moment of the oldest base from which the log leads to its end.
     ground: Option<Slot>,
+    /// Whether the log that leads to it begins at a hole, and not at a checkpoint.
+    is_after_hole: bool,
 }
 
 /// The entries of a volume that lie `after` one slot, and up to another.
@@ -69,7 +72,8 @@ impl Survey {
     /// That of a cluster which began with so many `first_shards`.
     pub fn of(catalog: &Catalog, first_shards: u16) -> Self {
         let mut bases: BTreeMap<Id, BTreeSet<(Slot, Base)>> = BTreeMap::new();
-        catalog.bases.values().for_each(|&it| _ = bases.entry(it.volume).or_default().insert((it.slot, it)));
+        let sound = catalog.bases.values().filter(|&&it| !catalog.damaged.contains(&Name::Base(it)));
+        sound.for_each(|&it| _ = bases.entry(it.volume).or_default().insert((it.slot, it)));
         let (mut stretches, mut of_volume) = (Vec::<Stretch>::new(), BTreeMap::new());
         for (&volume, opening) in &catalog.volumes {
             let first = stretches.len();
@@ -83,7 +87,9 @@ impl Survey {
                     Vec::from_iter(own.filter(|base| span.goes_on_from(base.slot) && base.slot < base.next));
                 let inherited = previous.and_then(|it| stretches[it].ground).filter(|&it| it <= span.after);
                 let ground = inherited.or(bases.first().map(|base| base.next));
-                stretches.push(Stretch { volume, span, previous, bases, ground });
+                let is_a_start = opening.previous.is_none() && span.after == opening.after;
+                let is_after_hole = previous.map_or(!is_a_start, |it| stretches[it].is_after_hole);
+                stretches.push(Stretch { volume, span, previous, bases, ground, is_after_hole });
             }
             of_volume.insert(volume, first..stretches.len());
         }
@@ -130,6 +136,16 @@ impl Survey {
         proofs.map(|index| self.stretches[index].span.whole_at).min()
     }
 
+    /// What the wall clocks said at about the moment `slot`, if slots have this `length`.
+    pub fn time_of(&self, slot: Slot, length: Duration) -> Option<UnixTime> {
+        let proofs = self.shards_in(slot).into_iter().filter_map(|shard| self.proof(shard, slot));
+        let time = |Span { whole, whole_at, earliest, .. }| {
+            let since = (whole.0 - slot.0).saturating_mul(length.as_nanos() as u64);
+            earliest.max(UnixTime(whole_at.0.saturating_sub(since)))
+        };
+        proofs.map(|index| time(self.stretches[index].span)).min()
+    }
+
     /// The stretch that shows `shard` to be whole through `slot`.
     fn proof(&self, shard: ShardId, slot: Slot) -> Option<usize> {
         self.indexes_of(shard).find(|&index| {
@@ -164,28 +180,41 @@ impl Survey {
         None
     }
 
-    /// The stretch that a shard's follower appends to. A follower that was killed may have left a hole, and what is beyond that is passed over.
-    fn tip(&self, shard: ShardId) -> Option<usize> {
-        let newest = self.stretches[self.indexes_of(shard).next_back()?].volume;
-        self.indexes_of(shard).find(|&index| self.stretches[index].volume == newest)
+    /// The stretch that was written last.
+    pub fn tip(&self, shard: ShardId) -> Option<&Stretch> {
+        self.indexes_of(shard).next_back().map(|index| &self.stretches[index])
     }
 
-    /// The log that a follower of `shard` goes on from, newest first. For a new child that is its parent's, up to the cut.
+    /// The log that leads to the tip, newest first.
     pub fn log_so_far(&self, shard: ShardId) -> Vec<Leg> {
+        self.indexes_of(shard).next_back().map_or(Vec::new(), |tip| self.log_through(tip, Slot::NEVER))
+    }
+
+    /// The log that a follower of `shard` goes on from, newest first. It ends where a restore would, so whatever lies beyond a hole is
+    /// fetched again. For a new child it is its parent's, up to the cut.
+    pub fn log_to_resume(&self, shard: ShardId) -> Vec<Leg> {
+        let is_grounded = |index: &usize| self.stretches[*index].ground.is_some();
+        let own = self.indexes_of(shard).filter(is_grounded).max_by_key(|&it| self.stretches[it].span.last);
         let inherited = || {
             let split = self.splits.iter().find(|split| split.child == shard)?;
-            Some((self.indexes_of(split.parent).rfind(|&it| self.stretches[it].has(split.cut))?, split.cut))
+            let with_cut = self.indexes_of(split.parent).filter(|&it| self.stretches[it].has(split.cut));
+            // The parent's first base may be on its way.
+            let best =
+                with_cut.max_by_key(is_grounded).filter(|it| is_grounded(it) || self.tip(shard).is_none());
+            Some((best?, split.cut))
         };
-        let Some((index, end)) = self.tip(shard).map(|tip| (tip, Slot::NEVER)).or_else(inherited) else {
-            return Vec::new();
-        };
+        let end = own.map(|index| (index, Slot::NEVER)).or_else(inherited);
+        end.map_or(Vec::new(), |(index, end)| self.log_through(index, end))
+    }
+
+    fn log_through(&self, index: usize, end: Slot) -> Vec<Leg> {
         self.ancestry(index).map(|(_, leg)| Leg { through: leg.through.min(end), ..leg }).collect()
     }
 
     /// A shard needs a base if its log has none, or has outgrown the last. So a restore reads at most about twice a checkpoint's size.
     pub fn need_for_base(&self, shard: ShardId) -> Option<Need> {
         let (mut bytes, mut start) = (0_u64, Slot(0));
-        for (stretch, leg) in self.ancestry(self.tip(shard)?) {
+        for (stretch, leg) in self.ancestry(self.indexes_of(shard).next_back()?) {
             let Some(base) = stretch.bases.iter().rfind(|base| base.slot < leg.through) else {
                 (bytes, start) = (bytes.saturating_add(stretch.span.bytes), leg.after);
                 continue;
@@ -199,6 +228,11 @@ impl Survey {
 }
 
 impl Stretch {
+    /// Whether a hole parts it from every base, so that appending to it is of no use.
+    pub fn is_cut_off(&self) -> bool {
+        self.is_after_hole && self.ground.is_none()
+    }
+
     /// Whether the entry in `slot` would be one of its own.
     fn has(&self, slot: Slot) -> bool {
         self.span.after < slot && slot <= self.span.last

@@ -14,7 +14,10 @@ use types::{ClusterId, RulesVersion, ShardId, Slot};
 pub enum BackupError {
     /// The folder or the bucket could not be used.
     #[error(transparent)]
-    Place(#[from] PlaceError),
+    Place(PlaceError),
+    /// The place confirmed a write, and then did not have those bytes.
+    #[error("{0} did not read back as it was written")]
+    NotKept(String),
     /// The requests of this slot do not have the results that the log records (Rule 4).
     #[error(
         "the replay differs: shard {} decides the requests of slot {} otherwise than they were answered; use another backup, or \
@@ -78,11 +81,12 @@ pub enum BackupError {
     /// Its follower has not finished a base of every shard.
     #[error("{0} has no moment yet, as its follower has not copied every shard; use another backup")]
     NoMoment(String),
-    /// The wall clocks went back across this time.
+    /// The wall clocks went back across this time. They passed it after each of these slots.
     #[error(
-        "the cluster's clocks passed {0} after slot {1}, and were before it again in slot {2}; choose a slot with --at-slot"
+        "the cluster's clocks went back across {}, and passed it after {}; choose a slot with --at-slot",
+        .0, Vec::from_iter(.1.iter().map(|it| format!("slot {it}"))).join(" and after ")
     )]
-    AmbiguousTime(String, Slot, Slot),
+    AmbiguousTime(String, Vec<Slot>),
     /// An ordinary backup has one moment, in this slot.
     #[error("{0} is no continuous backup, and has only slot {1}")]
     NotContinuous(String, Slot),
@@ -137,9 +141,28 @@ impl BackupError {
         if let Self::BadFile(name, _) = self { Some(name) } else { None }
     }
 
+    /// What is wrong with that file, for a caller that has better advice than to use another backup.
+    pub(crate) fn of_file(&self) -> String {
+        if let Self::BadFile(name, what) = self { format!("{name} {what}") } else { self.to_string() }
+    }
+
+    /// Whether it is the place's, and may be gone at the next try.
+    pub(crate) fn may_pass(&self) -> bool {
+        matches!(self, Self::Place(_) | Self::NotKept(_))
+    }
+
     /// The moment that it offers instead, if any.
     pub(crate) fn possible(&self) -> Option<Slot> {
         if let Self::Unrestorable { possible, .. } = self { *possible } else { None }
+    }
+}
+
+impl From<PlaceError> for BackupError {
+    fn from(error: PlaceError) -> Self {
+        match error.unreadable_file() {
+            Some(name) => Self::BadFile(name.into(), "cannot be read from its disk"),
+            None => Self::Place(error),
+        }
     }
 }
 

@@ -12,7 +12,8 @@ use volumes::entries::encode_segment;
 
 use crate::backup::{BackupError, Place};
 
-const IN_FLIGHT: usize = 8;
+pub(crate) const IN_FLIGHT: usize = 8;
+const READS: usize = 3;
 
 // Whoever can write to the place can forge these files. No backup comes near these bounds.
 /// A part or an entry comes from a node in one message of at most 64 MiB, and a segment has 4 MiB besides.
@@ -72,7 +73,7 @@ pub(crate) fn read_unchecked(
     place: &Place,
     files: Vec<(String, u64)>,
 ) -> impl Iterator<Item = Result<Bytes, BackupError>> {
-    read_each(place, files, |place, (name, bytes)| read(place, &name, bytes))
+    read_each(place, files, |place, (name, bytes)| read(place, &name, bytes, |_| true))
 }
 
 fn read_each<T: Send + 'static>(
@@ -92,23 +93,41 @@ fn read_each<T: Send + 'static>(
 }
 
 fn read_part(place: &Place, (name, id): (String, PartId)) -> Result<Bytes, BackupError> {
-    let bytes = read(place, &name, id.bytes())?;
-    if PartId::of(&bytes) == id { Ok(bytes) } else { Err(BackupError::altered(&name)) }
+    read(place, &name, id.bytes(), |file| PartId::of(file) == id)
 }
 
-fn read(place: &Place, name: &str, bytes: u64) -> Result<Bytes, BackupError> {
+fn read(
+    place: &Place,
+    name: &str,
+    bytes: u64,
+    is_sound: impl Fn(&Bytes) -> bool,
+) -> Result<Bytes, BackupError> {
     if bytes > MOST_FILE_BYTES {
         return Err(BackupError::BadFile(name.into(), "is larger than any file of a backup"));
     }
-    let file = place.read_within(name, bytes)?.ok_or_else(|| BackupError::missing(name))?;
-    file.map_err(|_| BackupError::altered(name))
+    read_sound(place, name, bytes, is_sound)?.ok_or_else(|| BackupError::missing(name))
+}
+
+/// A file of at `most` so many bytes. One reply may be wrong, so it counts as missing or altered only after several.
+pub(crate) fn read_sound(
+    place: &Place,
+    name: &str,
+    most: u64,
+    is_sound: impl Fn(&Bytes) -> bool,
+) -> Result<Option<Bytes>, BackupError> {
+    let mut exists = false;
+    for _ in 0..READS {
+        match place.read_within(name, most)? {
+            Some(Ok(file)) if is_sound(&file) => return Ok(Some(file)),
+            found => exists |= found.is_some(),
+        }
+    }
+    if exists { Err(BackupError::altered(name)) } else { Ok(None) }
 }
 
 /// Writes a shard's files, each once.
 pub(crate) struct Writer {
     place: Place,
-    /// Empty, or a folder and a slash.
-    prefix: String,
     shard: ShardId,
     written: BTreeSet<PartId>,
     in_flight: VecDeque<Transfer<()>>,
@@ -116,15 +135,7 @@ pub(crate) struct Writer {
 
 impl Writer {
     pub fn new(place: Place, shard: ShardId) -> Self {
-        Self { place, prefix: String::new(), shard, written: BTreeSet::new(), in_flight: VecDeque::new() }
-    }
-
-    pub fn within(place: Place, folder: String, shard: ShardId) -> Self {
-        Self { prefix: folder + "/", ..Self::new(place, shard) }
-    }
-
-    fn name_of(&self, id: PartId) -> String {
-        format!("{}{}", self.prefix, part_name(self.shard, id))
+        Self { place, shard, written: BTreeSet::new(), in_flight: VecDeque::new() }
     }
 
     pub fn has(&self, id: PartId) -> bool {
@@ -138,7 +149,7 @@ impl Writer {
             self.in_flight.pop_front().map_or(Ok(()), wait)?;
         }
         if self.written.insert(id) {
-            let (place, name) = (self.place.clone(), self.name_of(id));
+            let (place, name) = (self.place.clone(), part_name(self.shard, id));
             self.in_flight.push_back(thread::spawn(move || Ok(place.write(&name, &bytes)?)));
         }
         Ok(id)
@@ -154,7 +165,7 @@ impl Writer {
         self.in_flight.drain(..).try_for_each(wait)?;
         for &id in self.written.difference(needed) {
             // A bucket may rightly forbid the backup's keys to delete anything.
-            if let Err(error) = self.place.remove(&self.name_of(id)) {
+            if let Err(error) = self.place.remove(&part_name(self.shard, id)) {
                 tracing::warn!("some files that the backup does not need are left: {error}");
                 break;
             }

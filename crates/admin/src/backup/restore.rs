@@ -167,9 +167,6 @@ impl Backup {
             cut,
             summary.time,
         )?;
-        if let Some(time) = self.latest_ledger_time() {
-            resharder = resharder.not_before(time);
-        }
         if let Some(currency) = currency {
             resharder = resharder.with_currency(currency);
         }

@@ -1,9 +1,11 @@
 //! A backup that never ends, and can be restored to any moment that it keeps.
 //!
-//! The crate `volumes` decides, and this module does the I/O. The `follower` writes the files, and for a restore `moment` makes an ordinary
-//! backup's manifest of them, in memory. `simulation` tries the decisions under more faults than a whole simulated cluster can have.
+//! The crate `volumes` decides, and this module does the I/O. The `follower` fetches from the cluster, and its `keeper` does all that is done
+//! to the place. For a restore `moment` makes an ordinary backup's manifest of the files, in memory. `simulation` runs the keeper and the
+//! restore against a faulty place.
 
 mod follower;
+mod keeper;
 mod moment;
 mod reader;
 mod records;

@@ -184,7 +184,7 @@ impl Moment {
 
 impl Reader {
     /// After a file that is missing or damaged, it begins again without that, for as long as there is a way.
-    fn with_plan<T>(
+    pub(super) fn with_plan<T>(
         &mut self,
         shard: ShardId,
         slot: Slot,
@@ -242,6 +242,11 @@ impl Reader {
             }
         }
         let (time, last_records) = proof_of(route.base, slot, end, &later)?;
+        // The entry that shows the log to be whole also names every split of the shard so far.
+        let mut splits = later[0].scope().into_iter().flat_map(|scope| scope.splits);
+        if let Some(split) = splits.find(|it| it.cut < slot && !self.catalog.splits.contains(it)) {
+            return Err(BackupError::Damaged(format!("{} is missing", Name::Split(split))));
+        }
         let BaseRecord { checkpoint, settings, has_archive, .. } = record;
         let files = ShardFiles { checkpoint, segments, end, witness: None, last_records };
         Ok(Plan { files, shelf, time, settings, has_archive })

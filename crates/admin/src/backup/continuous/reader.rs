@@ -1,7 +1,5 @@
 //! Reading a continuous backup, whose follower may be packing or expiring its files meanwhile, and some of which may be damaged.
 
-use std::collections::BTreeSet;
-
 use bytes::Bytes;
 use rayon::prelude::*;
 use types::{Entry, ShardId, Slot};
@@ -18,8 +16,6 @@ pub struct Reader {
     pub place: Place,
     pub catalog: Catalog,
     first_shards: u16,
-    /// The segments that it has failed to read, and treats as missing.
-    broken: BTreeSet<Segment>,
 }
 
 impl Reader {
@@ -28,11 +24,14 @@ impl Reader {
         let mut reader = Self::knowing(place, first_shards, Catalog::default());
         names_in(&reader.place, INDEX)?.for_each(|name| reader.catalog.add(name));
         reader.list(Vec::from_iter(reader.catalog.unsummarized()))?;
+        // A split is written before the segments that follow it, which may have come since the index was listed.
+        let splits = names_in(&reader.place, INDEX)?.filter(|name| matches!(name, Name::Split(_)));
+        splits.for_each(|name| reader.catalog.add(name));
         Ok(reader)
     }
 
     pub fn knowing(place: Place, first_shards: u16, catalog: Catalog) -> Self {
-        Self { place, catalog, first_shards, broken: BTreeSet::new() }
+        Self { place, catalog, first_shards }
     }
 
     pub fn survey(&self) -> Survey {
@@ -44,7 +43,7 @@ impl Reader {
         let unlisted = Vec::from_iter(volumes.into_iter().filter(|it| !self.catalog.listed.contains_key(it)));
         let segments_of = |&volume: &Id| {
             let segments = names_in(&self.place, &volume.log_folder())?.filter_map(|name| match name {
-                Name::Segment(segment) if !self.broken.contains(&segment) => Some(segment),
+                Name::Segment(segment) => Some(segment),
                 _ => None,
             });
             Ok((volume, segments.collect()))
@@ -56,7 +55,7 @@ impl Reader {
 
     /// Goes on as if a segment did not exist. Its volume is listed again, as it may have been packed into another.
     pub fn do_without(&mut self, segment: Segment) -> Result<(), BackupError> {
-        self.broken.insert(segment);
+        self.catalog.damaged.insert(Name::Segment(segment));
         self.catalog.listed.remove(&segment.volume);
         self.list([segment.volume]).map(drop)
     }
@@ -78,7 +77,7 @@ impl Reader {
     /// The volume that a follower of `shard` goes on from, and the last entries, back to those whose results have their records.
     pub fn last_entries(&mut self, shard: ShardId) -> Result<Option<(Id, Vec<Entry>)>, BackupError> {
         'again: loop {
-            let (legs, mut entries, mut whole) = (self.survey().log_so_far(shard), Vec::new(), None);
+            let (legs, mut entries, mut whole) = (self.survey().log_to_resume(shard), Vec::new(), None);
             'legs: for &leg in &legs {
                 if self.list([leg.volume])? {
                     continue 'again;
@@ -114,6 +113,6 @@ fn decode(segment: Segment, file: &Bytes) -> Result<Vec<Entry>, BackupError> {
 }
 
 /// One listing may miss both a file that is removed and the one that has just replaced it.
-fn names_in(place: &Place, folder: &str) -> Result<impl Iterator<Item = Name> + use<>, BackupError> {
+pub fn names_in(place: &Place, folder: &str) -> Result<impl Iterator<Item = Name> + use<>, BackupError> {
     Ok(place.list_twice(folder)?.into_iter().filter_map(|name| Name::parse(&name)))
 }

@@ -2,11 +2,11 @@
 
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use storage::Checkpoint;
+use storage::{Checkpoint, PartId};
 use types::{ClusterId, Grid, HashKey, Settings, Slot, UnixTime};
 use volumes::names::{Base, Id, Name};
 
-use crate::backup::files::part_name;
+use crate::backup::files::{part_name, read_sound};
 use crate::backup::manifest::{most_manifest_bytes, seal, unseal};
 use crate::backup::{BackupError, Place};
 
@@ -31,6 +31,10 @@ impl Header {
     pub fn create_in(&self, place: &Place) -> Result<(), BackupError> {
         Ok(place.create_alone(HEADER, &seal(FORMAT, self).into())?)
     }
+
+    pub fn write_again(&self, place: &Place) -> Result<(), BackupError> {
+        Ok(place.write(HEADER, &seal(FORMAT, self).into())?)
+    }
 }
 
 /// How far a continuous backup has got. Its follower writes this only once all that it says is durable, so a restore that finds less
@@ -41,7 +45,7 @@ pub struct Progress {
     pub slot: Slot,
     /// What the cluster's wall clocks said then.
     pub time: UnixTime,
-    /// When the latest gap between the kept moments began.
+    /// When the latest gap between the kept moments ended, or damage that costs some of them was found.
     pub last_gap: Option<UnixTime>,
     /// The slot at which the cluster's archive ended a while ago, if it could be read.
     pub archived: Option<Slot>,
@@ -99,8 +103,13 @@ impl BaseRecord {
     /// The file of each part.
     pub fn files(&self) -> impl Iterator<Item = String> {
         let parts = self.owners.iter().zip(&self.checkpoint.parts);
-        parts.map(|(owner, &part)| format!("{}/{}", owner.parts_folder(), part_name(owner.shard, part)))
+        parts.map(|(&owner, &part)| part_file(owner, part))
     }
+}
+
+/// Where a `part` lies that the base `owner` was the first to have.
+pub fn part_file(owner: Id, part: PartId) -> String {
+    format!("{}/{}", owner.parts_folder(), part_name(owner.shard, part))
 }
 
 fn read<T: DeserializeOwned>(
@@ -108,9 +117,11 @@ fn read<T: DeserializeOwned>(
     name: &str,
     is_plausible: impl Fn(&T) -> bool,
 ) -> Result<Option<T>, BackupError> {
-    let Some(file) = place.read_within(name, most_manifest_bytes())? else { return Ok(None) };
+    let Some(file) = read_sound(place, name, most_manifest_bytes(), |it| unseal(it).is_some())? else {
+        return Ok(None);
+    };
     let altered = || BackupError::altered(name);
-    match unseal(&file.map_err(|_| altered())?).ok_or_else(altered)? {
+    match unseal(&file).ok_or_else(altered)? {
         (FORMAT, rest) => types::tagged::decode(rest).ok().filter(is_plausible).map(Some).ok_or_else(altered),
         (other, _) => Err(BackupError::OtherFormat(other)),
     }

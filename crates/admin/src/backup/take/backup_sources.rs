@@ -17,7 +17,7 @@ use protocol::{BackupReadRequest, CopyReply};
 use server::{PEER_TERMS, PeerCall, PeerReply};
 use storage::{Checkpoint, PartId};
 use tls::Credentials;
-use types::{Entry, HashKey, Scope, Settings, ShardId, Slot, Split, UnixTime};
+use types::{Entry, HashKey, Point, Scope, Settings, ShardId, Slot, Split, UnixTime};
 
 use super::Limits;
 use super::outage::Outage;
@@ -154,6 +154,29 @@ impl BackupSources {
         });
         let oldest = slots.min().map_or(0, |(_, place)| place);
         self.replicas.rotate_left(oldest);
+    }
+
+    /// Asks every process that may be a replica whether its log goes on from `end`, and turns to one whose log does. Otherwise it tells how
+    /// many have a log that does not.
+    pub fn turn_to_log_after(&mut self, end: Point) -> Result<(), usize> {
+        let request = BackupReadRequest::Committed { after: end.slot, needed: end.slot.next() };
+        let (call, patience, began) =
+            (&PeerCall::BackupRead(self.shard, request), self.patience(), Instant::now());
+        let ask = |(name, link): &mut (String, Link<Address>)| match link
+            .call_watching(call, &mut || began.elapsed() <= patience)
+        {
+            Ok(PeerReply::Copy(CopyReply::Committed { entries, .. })) => {
+                Some(entries.first().is_none_or(|it| it.follows(end)).then(|| name.clone()))
+            }
+            Ok(PeerReply::Copy(CopyReply::Gone)) => Some(None),
+            _ => None,
+        };
+        let replies: Vec<Option<String>> = thread::scope(|scope| {
+            let all = self.replicas.iter_mut().chain(&mut self.others);
+            let calls = Vec::from_iter(all.map(|source| scope.spawn(|| ask(source))));
+            calls.into_iter().filter_map(|call| call.join().expect("a call does not panic")).collect()
+        });
+        replies.iter().flatten().next().map(|name| self.turn_to(name)).ok_or(replies.len())
     }
 
     pub fn hash_key(&mut self) -> Result<HashKey, BackupError> {

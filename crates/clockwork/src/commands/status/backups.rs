@@ -51,6 +51,9 @@ impl Overview<'_> {
             )
         });
         let gap = last_gap.filter(|&it| now - it < GAP_IS_NEWS_FOR);
-        behind.into_iter().chain(gap.map(|it| format!("the backup has a gap after {}", date(it)))).collect()
+        behind
+            .into_iter()
+            .chain(gap.map(|it| format!("the backup has a gap, which ended or was found at {}", date(it))))
+            .collect()
     }
 }

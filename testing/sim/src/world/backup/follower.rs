@@ -110,7 +110,7 @@ impl Follower {
     }
 
     fn resume(&self, shard: ShardId) -> Option<Tail> {
-        let legs = self.survey().log_so_far(shard);
+        let legs = self.survey().log_to_resume(shard);
         let log = Vec::from_iter(legs.iter().rev().flat_map(|&leg| self.log_of(leg)).cloned());
         Some(Tail::resuming(shard, VOLUME_AGE, legs.first().filter(|_| !log.is_empty())?.volume, &log))
     }
@@ -146,7 +146,7 @@ impl Follower {
     }
 
     fn expire(&mut self, horizon: Slot) {
-        let expired = self.survey().expired(&self.catalog, horizon);
+        let expired = self.catalog.expired(self.first_shards, horizon);
         expired.bases.into_iter().for_each(|base| self.catalog.remove(Name::Base(base)));
         for volume in expired.volumes {
             self.catalog.remove(Name::Volume(self.catalog.volumes[&volume]));

@@ -36,35 +36,54 @@ pub(super) fn start(run: &Arc<Run>, shard: ShardId) -> JoinHandle<()> {
     run.spawn(format!("write-{}", shard.0), move |run| keep_writing(run, shard, &receiver))
 }
 
+/// Why a log is not fetched further.
+enum Break {
+    /// No replica's log goes on from it, for this reason.
+    Gap(String),
+    /// Some of what has been written is gone.
+    Hole,
+    WriterEnded,
+}
+
 fn keep_fetching(run: &Run, shard: ShardId, writer: &SyncSender<Fetched>) -> Result<(), BackupError> {
-    let (mut source, mut resumed) = (Source::of(run, shard, u64::MAX), run.insist(|| resume(run, shard))?);
+    let (mut source, age) = (Source::of(run, shard, u64::MAX), run.retention.volume_age());
+    let resume = || run.insist(|| run.keeper.resume(shard, age));
+    let mut resumed = resume()?;
     loop {
         let tail = match resumed.take() {
             Some(tail) => tail,
             None => {
                 source.replicas.turn_to_oldest_checkpoint(Slot(0));
-                let checkpoint = source.ask(|it| it.checkpoint())?;
-                Tail::at(run.retention.volume_age(), checkpoint.image.applied)
+                Tail::at(age, source.ask(|it| it.checkpoint())?.image.applied)
             }
         };
-        let end = tail.end();
+        let (end, begun) = (tail.end(), run.keeper.new_id(shard));
         tracing::info!("following shard {} from slot {}", shard.0, end.slot);
-        let is_sent = writer.send(Fetched::Start(tail)).is_ok();
-        let Some(why) = is_sent.then(|| fetch_after(end, &mut source, writer)).transpose()?.flatten() else {
+        let has_hole = || run.survey().tip(shard).is_some_and(|tip| tip.volume > begun && tip.is_cut_off());
+        if writer.send(Fetched::Start(tail)).is_err() {
             return Ok(());
-        };
-        tracing::warn!("the backup has a gap in shard {}, until a new base is copied: {why}", shard.0);
+        }
+        match fetch_after(end, &mut source, writer, has_hole)? {
+            Break::Gap(why) => {
+                tracing::warn!(
+                    "the backup has a gap in shard {}, until a new base is copied: {why}",
+                    shard.0
+                );
+            }
+            Break::Hole => resumed = resume()?,
+            Break::WriterEnded => return Ok(()),
+        }
     }
 }
 
-/// Fetches until no replica's log goes on from what it has, and says why. `None` if the writer has ended first.
 fn fetch_after(
     mut end: Point,
     source: &mut Source,
     writer: &SyncSender<Fetched>,
-) -> Result<Option<String>, BackupError> {
-    let (mut moved_at, mut refusals) = (Instant::now(), 0);
-    loop {
+    has_hole: impl Fn() -> bool,
+) -> Result<Break, BackupError> {
+    let mut moved_at = Instant::now();
+    while !has_hole() {
         let needed = if moved_at.elapsed() >= LONGEST_SILENCE { end.slot.next() } else { Slot(0) };
         let (range, mut seen) = (source.ask(|it| it.entries_after(end.slot, needed))?, end);
         let why = match range {
@@ -76,12 +95,12 @@ fn fetch_after(
             }
             Some(range) => {
                 if seen != end {
-                    (end, moved_at, refusals) = (seen, Instant::now(), 0);
+                    (end, moved_at) = (seen, Instant::now());
                 } else if moved_at.elapsed() >= STANDSTILL {
                     source.replicas.turn_to_next();
                 }
                 if writer.send(Fetched::Entries(range.entries)).is_err() {
-                    return Ok(None);
+                    return Ok(Break::WriterEnded);
                 }
                 if range.is_level {
                     thread::sleep(BETWEEN_FETCHES);
@@ -89,39 +108,17 @@ fn fetch_after(
                 continue;
             }
         };
-        // A replica that has just joined has a short log, and another may reach further back.
-        refusals += 1;
-        if refusals > source.replicas.count() {
-            return Ok(Some(format!("{why} after slot {}", end.slot)));
+        if !source.find_log_after(end) {
+            return Ok(Break::Gap(format!("{why} after slot {}", end.slot)));
         }
-        source.replicas.turn_to_next();
     }
-}
-
-/// Where the backup's log of `shard` ends, if it has any. What cannot be read there is fetched again.
-fn resume(run: &Run, shard: ShardId) -> Result<Option<Tail>, BackupError> {
-    let mut reader = run.reader();
-    loop {
-        let error = match reader.last_entries(shard) {
-            Ok(last) => {
-                let age = run.retention.volume_age();
-                return Ok(last.map(|(volume, entries)| Tail::resuming(shard, age, volume, &entries)));
-            }
-            Err(error) => error,
-        };
-        let Some(name @ Name::Segment(segment)) = error.file().and_then(Name::parse) else {
-            return Err(error);
-        };
-        reader.do_without(segment)?;
-        // A restore must not prefer it to the file that takes its place.
-        run.remove(name)?;
-    }
+    Ok(Break::Hole)
 }
 
 fn keep_writing(run: &Run, shard: ShardId, fetched: &Receiver<Fetched>) -> Result<(), BackupError> {
     thread::scope(|scope| {
         let (mut tail, mut flushed_at) = (None::<Tail>, Instant::now());
-        let (mut new_id, mut in_flight) = (|| run.new_id(shard), VecDeque::new());
+        let (mut new_id, mut in_flight) = (|| run.keeper.new_id(shard), VecDeque::new());
         loop {
             let next = fetched.recv_timeout(if in_flight.is_empty() {
                 BETWEEN_FETCHES
@@ -150,17 +147,18 @@ fn keep_writing(run: &Run, shard: ShardId, fetched: &Receiver<Fetched>) -> Resul
                     let (name, write) = in_flight.pop_front().expect("it has one");
                     let written: Result<(), BackupError> =
                         write.join().expect("writing a file does not panic");
-                    written.map(|()| run.catalog.lock().unwrap().add(name))?;
+                    written.map(|()| run.keeper.catalog().add(name))?;
                 }
                 Ok::<_, BackupError>(())
             };
             for (name, bytes) in files {
                 if matches!(name, Name::Segment(_)) {
                     settle(&mut in_flight, SEGMENTS_IN_FLIGHT - 1)?;
-                    in_flight.push_back((name, scope.spawn(move || run.write(name, &bytes))));
+                    let write = move || run.insist(|| run.keeper.write(&name.to_string(), &bytes));
+                    in_flight.push_back((name, scope.spawn(write)));
                 } else {
                     settle(&mut in_flight, 0)?;
-                    run.add(name, &bytes)?;
+                    run.insist(|| run.keeper.add(name, &bytes))?;
                 }
             }
             settle(&mut in_flight, if is_over { 0 } else { SEGMENTS_IN_FLIGHT })?;

@@ -1,10 +1,9 @@
 //! The process that keeps a continuous backup.
 //!
 //! Each shard has a thread that fetches its log, one that writes it, and one that copies its bases, so that none waits for another. One
-//! more packs and expires files. They share a catalog, to which a file is added once it is durable.
+//! more checks, packs and expires files. All reach the place through one [`Keeper`].
 //!
-//! A follower keeps nothing but what is in the place, so it may be killed at any time. Each start is a *run* with a greater number, and a
-//! follower stops when it sees a later one.
+//! A follower keeps nothing but what is in the place, so it may be killed at any time.
 
 mod bases;
 mod log;
@@ -13,27 +12,22 @@ mod source;
 mod upkeep;
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use config::Cluster;
-use place::Creation;
 use server::Restorable;
 use tls::Credentials;
-use types::{ShardId, Slot};
-use volumes::catalog::Catalog;
-use volumes::names::{Id, Name};
+use types::{Slot, UnixTime};
 use volumes::survey::Survey;
 
-use super::reader::Reader;
-use super::records::{Header, Progress};
+use super::keeper::Keeper;
+use super::records::Header;
 use crate::backup::take::{ask_for_settings, credentials_for};
 use crate::backup::{BackupError, Limits, Place};
 
-const RUNS: &str = "runs";
 const BETWEEN_LOOKS: Duration = Duration::from_millis(200);
 const BETWEEN_WARNINGS: Duration = Duration::from_secs(10);
 
@@ -66,9 +60,9 @@ pub struct Follower(Arc<Run>);
 pub struct Watch(Arc<Run>);
 
 impl Watch {
-    /// What the place says.
+    /// The latest moment that can be restored. Its slot is 0 if there is none, or until the files have been looked for.
     pub fn latest(&self) -> Restorable {
-        self.0.latest()
+        self.0.keeper.reported().unwrap_or(Restorable { slot: Slot(0), time: UnixTime(0), last_gap: None })
     }
 
     /// Those that it asks the cluster with.
@@ -81,19 +75,13 @@ impl Watch {
 struct Run {
     cluster: Cluster,
     credentials: Credentials,
-    place: Place,
-    header: Header,
+    keeper: Keeper,
     retention: Retention,
     /// For bases. The log is fetched as fast as it comes.
     bytes_per_s: u64,
     pace: Pace,
-    number: u32,
-    ids: AtomicU32,
-    catalog: Mutex<Catalog>,
     /// That of the catalog a moment ago.
     survey: Mutex<Arc<Survey>>,
-    progress: Mutex<Option<Progress>>,
-    archived: Mutex<Option<Slot>>,
     is_over: AtomicBool,
     failure: Mutex<Option<BackupError>>,
 }
@@ -107,7 +95,7 @@ impl Follower {
         limits: Limits,
         pace: Pace,
     ) -> Result<Self, BackupError> {
-        let credentials = credentials_for(cluster)?;
+        let (credentials, place) = (credentials_for(cluster)?, place.with_second_tries());
         let header = match Header::read_from(&place)? {
             Some(header) if header.cluster == cluster.id => header,
             Some(other) => return Err(BackupError::OtherCluster(place.to_string(), other.cluster)),
@@ -119,22 +107,15 @@ impl Follower {
             }
         };
         place.begin_writing()?;
-        let progress = Progress::read_unless_damaged(&place)?;
-        let (number, reader) = begin_run(&place, header)?;
+        let keeper = Keeper::begin(place, header, cluster.settings.slot())?;
         Ok(Self(Arc::new(Run {
             cluster: cluster.clone(),
             credentials,
-            place,
-            header,
             retention,
             bytes_per_s: limits.bytes_per_s,
             pace,
-            number,
-            ids: AtomicU32::new(1),
-            survey: Mutex::new(Arc::new(reader.survey())),
-            catalog: Mutex::new(reader.catalog),
-            archived: Mutex::new(progress.and_then(|it| it.archived)),
-            progress: Mutex::new(progress),
+            survey: Mutex::new(Arc::new(keeper.survey())),
+            keeper,
             is_over: AtomicBool::new(false),
             failure: Mutex::new(None),
         })))
@@ -159,7 +140,7 @@ impl Follower {
                     log::start(run, shard)
                 });
             }
-            run.publish(&survey).unwrap_or_else(|error| trouble.warn(&error));
+            run.keeper.publish().unwrap_or_else(|error| trouble.warn(&error));
             thread::sleep(BETWEEN_LOOKS);
         }
         run.is_over.store(true, Relaxed);
@@ -167,32 +148,8 @@ impl Follower {
             return Err(failure);
         }
         writers.into_values().for_each(|writer| writer.join().expect("writing the log does not panic"));
-        run.publish(&run.survey_afresh())
+        run.keeper.publish()
     }
-}
-
-/// Takes the next number. The earlier run may go on writing for a moment, which does no harm: all that it writes is true.
-fn begin_run(place: &Place, header: Header) -> Result<(u32, Reader), BackupError> {
-    let token = Bytes::from(format!("{:032x}\n", rand::random::<u128>()));
-    let earlier = runs(place)?;
-    let mut number = earlier.iter().copied().max().unwrap_or(0);
-    // An operator may have removed the folder of runs, and a number must never be used twice.
-    let reader = Reader::open(place.clone(), header.first_shards)?;
-    let Catalog { volumes, attempts, bases, .. } = &reader.catalog;
-    number = volumes.keys().chain(attempts).chain(bases.keys()).fold(number, |most, id| most.max(id.run));
-    loop {
-        number = number.checked_add(1).ok_or_else(|| BackupError::altered(RUNS))?;
-        if place.create(&format!("{RUNS}/{number}"), &token)? == Creation::Made {
-            break;
-        }
-    }
-    // Keys that may not delete are reported by the expiry.
-    earlier.into_iter().for_each(|it| _ = place.remove(&format!("{RUNS}/{it}")));
-    Ok((number, Reader::open(place.clone(), header.first_shards)?))
-}
-
-fn runs(place: &Place) -> Result<Vec<u32>, BackupError> {
-    Ok(place.list(RUNS)?.iter().filter_map(|name| name.rsplit('/').next()?.parse().ok()).collect())
 }
 
 impl Run {
@@ -218,32 +175,14 @@ impl Run {
         self.is_over.load(Relaxed)
     }
 
-    fn latest(&self) -> Restorable {
-        let progress = self.progress.lock().unwrap().map(|it| (it.slot, it.time, it.last_gap));
-        let (slot, time, last_gap) = progress.unwrap_or_default();
-        Restorable { slot, time, last_gap }
-    }
-
-    fn expect_no_successor(&self) -> Result<(), BackupError> {
-        match runs(&self.place)?.into_iter().any(|number| number > self.number) {
-            true => Err(BackupError::Replaced(self.place.to_string())),
-            false => Ok(()),
-        }
-    }
-
-    fn new_id(&self, shard: ShardId) -> Id {
-        Id { run: self.number, number: self.ids.fetch_add(1, Relaxed), shard }
-    }
-
-    fn reader(&self) -> Reader {
-        Reader::knowing(self.place.clone(), self.header.first_shards, self.catalog.lock().unwrap().clone())
+    fn survey(&self) -> Arc<Survey> {
+        self.survey.lock().unwrap().clone()
     }
 
     fn survey_afresh(&self) -> Arc<Survey> {
-        let catalog = self.catalog.lock().unwrap();
-        let survey = Arc::new(Survey::of(&catalog, self.header.first_shards));
-        *self.survey.lock().unwrap() = survey.clone();
-        survey
+        let mut survey = self.survey.lock().unwrap();
+        *survey = Arc::new(self.keeper.survey());
+        survey.clone()
     }
 
     /// Does `work` until the place lets it, or the run is over.
@@ -251,43 +190,11 @@ impl Run {
         let mut trouble = Trouble::default();
         loop {
             match work() {
-                Err(error @ BackupError::Place(_)) if !self.is_over() => trouble.warn(&error),
+                Err(error) if error.may_pass() && !self.is_over() => trouble.warn(&error),
                 done => return done,
             }
             thread::sleep(BETWEEN_LOOKS);
         }
-    }
-
-    fn write(&self, name: Name, bytes: &Bytes) -> Result<(), BackupError> {
-        self.insist(|| Ok(self.place.write(&name.to_string(), bytes)?))
-    }
-
-    fn add(&self, name: Name, bytes: &Bytes) -> Result<(), BackupError> {
-        self.write(name, bytes).map(|()| self.catalog.lock().unwrap().add(name))
-    }
-
-    fn remove(&self, name: Name) -> Result<(), BackupError> {
-        self.place.remove(&name.to_string())?;
-        self.catalog.lock().unwrap().remove(name);
-        Ok(())
-    }
-
-    /// What has been claimed is never taken back, so that a restore notices if the files fall short of it.
-    fn publish(&self, survey: &Survey) -> Result<(), BackupError> {
-        let (moments, before) = (survey.moments(), *self.progress.lock().unwrap());
-        let latest =
-            moments.last().map(|range| *range.end()).filter(|&it| Some(it) > before.map(|it| it.slot));
-        let Some((slot, time)) = latest.and_then(|slot| Some((slot, survey.time_at_end(slot)?))) else {
-            return Ok(());
-        };
-        let last_gap = moments.iter().nth_back(1).and_then(|earlier| survey.time_at_end(*earlier.end()));
-        let progress = Progress { slot, time, last_gap, archived: *self.archived.lock().unwrap() };
-        progress.write_to(&self.place)?;
-        if before.is_none_or(|before| before.slot < *moments[moments.len() - 1].start()) {
-            tracing::info!("the backup can be restored from slot {} on", moments[moments.len() - 1].start());
-        }
-        *self.progress.lock().unwrap() = Some(progress);
-        Ok(())
     }
 }
 

@@ -17,16 +17,20 @@ const AFTER_A_FAILURE: Duration = Duration::from_secs(2);
 
 /// Each has a thread, so that one which is away delays no other.
 pub(super) fn start(run: &Arc<Run>) {
-    for process in run.cluster.grid.search_order(ShardId(0)).into_iter().take(MOST_TOLD) {
+    for place in 0..MOST_TOLD {
         run.spawn("news".into(), move |run| {
             let mut file = run.cluster.follow();
             while !run.is_over() {
-                let (address, identity) =
-                    (file.look().node(process).transfer.clone(), run.cluster.identity_of(process));
-                let mut link = Link::new(address, identity, PEER_TERMS, run.credentials.clone());
-                while !run.is_over() && link.call::<PeerReply>(&PeerCall::BackupReached(run.latest())).is_ok()
-                {
-                    thread::sleep(BETWEEN_CALLS);
+                // Processes come and go with the file, and their numbers with them.
+                let cluster = file.look();
+                if let Some(&process) = cluster.grid.search_order(ShardId(0)).get(place) {
+                    let (address, identity) =
+                        (cluster.node(process).transfer.clone(), cluster.identity_of(process));
+                    let mut link = Link::new(address, identity, PEER_TERMS, run.credentials.clone());
+                    let mut tell = |news| link.call::<PeerReply>(&PeerCall::BackupReached(news)).is_ok();
+                    while !run.is_over() && run.keeper.reported().is_none_or(&mut tell) {
+                        thread::sleep(BETWEEN_CALLS);
+                    }
                 }
                 thread::sleep(AFTER_A_FAILURE);
             }

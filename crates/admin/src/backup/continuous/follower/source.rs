@@ -1,11 +1,12 @@
 //! Asking a shard for as long as it takes, wherever its replicas have moved to meanwhile.
 
+use std::thread;
 use std::time::{Duration, Instant};
 
 use server::PEER_TERMS;
-use types::ShardId;
+use types::{Point, ShardId};
 
-use super::{Run, Trouble};
+use super::{BETWEEN_LOOKS, Run, Trouble};
 use crate::backup::take::BackupSources;
 use crate::backup::{BackupError, Limits};
 
@@ -15,6 +16,8 @@ const SHORT_SILENCE: Duration = Duration::from_secs(1);
 const OUTAGE: Duration = Duration::from_millis(1_500);
 /// That lasts for this long, in case all of them are far away.
 const PATIENT_FOR: Duration = Duration::from_secs(30);
+/// A replica that is away gets this long to say whether it has the log that all others lack.
+const TIME_TO_RETURN: Duration = Duration::from_secs(5);
 /// A checkpoint also goes when its replica fails, so the rate must not double for ever.
 const FASTEST: u64 = 512 << 20;
 
@@ -52,6 +55,23 @@ impl<'a> Source<'a> {
                     }
                 }
                 done => return done,
+            }
+        }
+    }
+
+    /// Turns to a replica whose log goes on from `end`, if any has one. One that has just joined has a short log, and another may reach further back.
+    pub fn find_log_after(&mut self, end: Point) -> bool {
+        let began = Instant::now();
+        loop {
+            if self.file.look_for_change().is_some() {
+                self.link_again(SHORT_SILENCE);
+            }
+            match self.replicas.turn_to_log_after(end) {
+                Ok(()) => return true,
+                Err(refusals) if refusals >= self.replicas.count() || began.elapsed() > TIME_TO_RETURN => {
+                    return false;
+                }
+                Err(_) => thread::sleep(BETWEEN_LOOKS),
             }
         }
     }
