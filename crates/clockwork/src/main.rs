@@ -135,6 +135,7 @@ impl Command {
             | Self::Arbiter(_)
             | Self::Edge(_)
             | Self::Archive(_) => Hangup::Reloads,
+            Self::Backup(args) if args.follow => Hangup::Reloads,
             Self::Dev(_) => Hangup::ReloadsWhileAttended,
             _ => Hangup::Ends,
         }

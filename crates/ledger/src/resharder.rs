@@ -70,12 +70,6 @@ impl Resharder {
         })
     }
 
-    /// Has the new shard's time begin no earlier than `time`, which must be a ledger time.
-    #[must_use]
-    pub fn not_before(self, time: UnixTime) -> Self {
-        Self { time: self.time.max(time), wall: self.wall.max(time), ..self }
-    }
-
     /// Gives this currency to the accounts and the transfers in transit that it takes over from now on, if they have none.
     #[must_use]
     pub fn with_currency(self, currency: Currency) -> Self {

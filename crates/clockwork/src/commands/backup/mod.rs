@@ -40,7 +40,7 @@ pub struct Args {
     to: Option<String>,
     /// Go on for ever, so that any moment can be restored. Kill it at any time: the same command resumes it
     #[arg(long, requires = "to")]
-    follow: bool,
+    pub follow: bool,
     /// With --follow: how far back a restore must be able to go, such as 36h
     #[arg(long, value_name = "DURATION", default_value = "7d", value_parser = humantime::parse_duration, requires = "follow")]
     keep: Duration,
