@@ -992,7 +992,7 @@ tests:
         exp_alerts:
           - exp_labels: { job: clockwork, severity: warning }
             exp_annotations:
-              summary: "Some moments of the last hour cannot be restored"
+              summary: "The backup has a gap that ended or was found in the last hour"
               runbook: docs/operating/runbook.md#clockworkbackupgap
 
   - name: fires when every edge is down or not ready, but not while one is ready

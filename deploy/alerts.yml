@@ -399,7 +399,7 @@ groups:
         expr: time() - max by (job) (clockwork_backup_gap_timestamp_seconds > 0) < 3600
         labels: { severity: warning }
         annotations:
-          summary: "Some moments of the last hour cannot be restored"
+          summary: "The backup has a gap that ended or was found in the last hour"
           runbook: docs/operating/runbook.md#clockworkbackupgap
 
       - alert: ClockworkNoEdgeReady

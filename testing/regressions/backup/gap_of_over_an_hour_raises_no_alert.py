@@ -2,7 +2,7 @@
 
 Steps: the servers' clocks begin two hours behind. The follower is killed, the nodes lap their log, and the two hours pass, as the clocks are set right
 and `recover accept-time` is run. The follower is started again, and copies a new base.
-Expected: "Some moments of the last hour cannot be restored" fires, and `status` names the gap.
+Expected: ClockworkBackupGap fires, and `status` names the gap.
 Came: neither does, and ClockworkBackupBehind has ended, so everything looks well.
 --control: the clocks begin ten minutes behind. Needs libfaketime and promtool.
 """
