@@ -160,4 +160,4 @@ The decisions are in the deterministic crate `volumes`. The main simulator feeds
 It has no accepted losses while a backup runs, so the smaller simulation stays.
 
 `continuous/simulation.rs` runs the decisions against splits, losses, overwritten logs and kills with writes on their way. It passed 600 seeds, with `CLOCKWORK_BACKUP_SEEDS=600 cargo test -p clockwork-admin every_offered`.
-It does not drive the follower's threads, packing or the removal of parts. The tests on real processes do.
+It did not drive packing or the removal of parts, where bugs were later found. [Its successor](backup-checks.md) does.

@@ -29,7 +29,7 @@ def strike(caller, action, name):
 
 def has_dealt_with_it():
     names = list(bucket.objects)
-    return struck and (victim not in names or any("/summary-" in it for it in names))
+    return struck and (victim not in names or any("/summary-s0.1." in it for it in names))
 
 
 follow(c, PLACE, env=followers)
