@@ -29,10 +29,13 @@ def new_key(offset_seconds=0):
 
 
 def new_card_number():
-    """Its check digit is wrong, as it may serve as an account's number, and a file's account must not have the form of a card's."""
+    """Its check digit is wrong, as it may serve as an account's number, and a file's account must not have the form of a card's.
+
+    Nor is it 0, since a few such numbers in one file look rounded.
+    """
     stem = str(4 * 10**14 + secrets.randbelow(10**14))
     weighed = sum(sum(divmod(int(digit) * (2 - place % 2), 10)) for place, digit in enumerate(stem))
-    return stem + str((1 + secrets.randbelow(9) - weighed) % 10)
+    return stem + str(secrets.choice([it for it in range(1, 10) if (weighed + it) % 10]))
 
 
 def page(edge, path):

@@ -98,7 +98,7 @@ class Holder:
     def clear(self, *rows):
         """Returns their results, and keeps the keys of their exceptions and their IDs."""
         file = write(self.cluster.folder / f"{secrets.token_hex()}.csv", [{"account": self.account} | row for row in rows])
-        code, said, summary = clear(self.cluster, str(file))
+        code, said, summary = clear(self.cluster, f"{file} --ignore-column=note")
         assert isinstance(summary, dict), (said, summary)
         assert code == (summary["exceptions"] > 0) and len(said) == summary["exceptions"]
         results, self.keys, self.ids = map(list, zip(*query(f"{file}.report", "result, exception, id")))

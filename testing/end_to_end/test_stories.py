@@ -110,7 +110,7 @@ class Network:
     def clear(self, deliveries):
         header = "card,amount,currency,type,life_cycle,step,reference\n"
         (self.cluster.folder / "day.csv").write_text(header + "".join(run.row(index) for run, index in deliveries))
-        ran = self.cluster.run("clear day.csv", check=False)
+        ran = self.cluster.run("clear day.csv --numbers-are-not-rounded", check=False)
         assert ran.returncode == 0, ran.stdout + ran.stderr
         for run, index in deliveries:
             run.answers[index] = None

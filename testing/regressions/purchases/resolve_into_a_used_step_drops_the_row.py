@@ -16,7 +16,7 @@ from lib import give_up
 c = Books()
 c.open(1)
 hold = c.hold(1, 400)
-day = lambda n, name: f"account,hold,amount,type,step,reference,note\n1,{hold},100,partial,P01,740{n},{name}\n"
+day = lambda n, name: f"account,hold,amount,type,step,reference,merchant\n1,{hold},100,partial,P01,740{n},{name}\n"
 if c.clear(day(1, "Monday"))[0]:
     give_up("Monday")
 for text, step in (day(2, "Tuesday"), "P02"), (day(3, "Wednesday"), "P03" if CONTROL else "P02"):
