@@ -72,7 +72,7 @@ mod tests {
         ];
         for (written, name) in names {
             let reference = [br#"{"merchant_name": "#, written, b"}"].concat();
-            let read = decode::<Reference>(&reference).ok().expect(name);
+            let read = decode::<Reference>(&reference).expect(name);
             assert_eq!(read.annotations(None).merchant_name, name);
             let head = br#"{"requests": [{"kind": "authorize", "account": "1", "amount": 1,
                 "id": "01a2e47f3c5b7c1e9f0a6b1d2c3e4f50", "reference": "#;
