@@ -28,7 +28,7 @@ mod wakeup;
 
 use std::time::Duration;
 
-pub use boot_clock::since_boot;
+pub use boot_clock::{since_boot, time_asleep, unslewed};
 pub use connection::Connection;
 pub use error::NetError;
 pub use greeting::{Mismatch, Service};

@@ -1,6 +1,6 @@
 //! The host's clocks, in the protocol's units.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, SystemTime};
 
 use protocol::Now;
 use types::fault_injection::{ClockFaults, ClockLayer, HostClock};
@@ -8,8 +8,8 @@ use types::{Moment, UnixTime};
 
 /// The host's clocks, with the clock layer on top.
 pub(crate) struct Clock {
-    origin: Instant,
-    origin_since_boot: Moment,
+    origin: Moment,
+    asleep_before: Duration,
     host: HostClock,
     layer: ClockLayer,
 }
@@ -17,8 +17,8 @@ pub(crate) struct Clock {
 impl Clock {
     pub(crate) fn new(seed: u64) -> Self {
         Self {
-            origin: Instant::now(),
-            origin_since_boot: net::since_boot(),
+            origin: net::unslewed(),
+            asleep_before: net::time_asleep(),
             host: HostClock::default(),
             layer: ClockLayer::new(seed),
         }
@@ -34,14 +34,14 @@ impl Clock {
     }
 
     fn sound_monotonic(&self) -> Moment {
-        Moment(0) + self.origin.elapsed()
+        Moment(0) + (net::unslewed() - self.origin)
     }
 
     pub(crate) fn now(&mut self) -> Now {
         let sound = self.sound_monotonic();
         let wall = UnixTime(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
         let (monotonic, wall) = (self.host.monotonic(sound), self.host.wall(sound, wall));
-        let slept = Moment(0) + (net::since_boot() - self.origin_since_boot) - monotonic;
+        let slept = sound + net::time_asleep().saturating_sub(self.asleep_before) - monotonic;
         Now { monotonic, wall, slot_clock_error: self.layer.error(monotonic), slept }
     }
 }
