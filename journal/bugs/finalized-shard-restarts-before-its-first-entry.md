@@ -1,6 +1,6 @@
 # A finalized shard that restarts before its first entry can wait five minutes
 
-Severity: stall. Status: open. Date: 2027-01-10.
+Severity: stall. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** The simulator, with seed 64302460 at c5f533d6. The seed fails at bcd526af too.
 
@@ -25,7 +25,13 @@ These variants of the scenario ran with four seeds each.
 | A like script that never finalizes | It stalls, as the manual says that it may. |
 | The same in a cluster that began with version 17 | It serves. |
 
-**Fix.** None yet. To drop the denial for that entry would be short, but a false leap during the restart would then become ledger time at once, and expire holds. The calendar could instead begin at the last dated entry, and treat the rest as a gap.
-That changes how an entry is applied, and needs the model of Rule 5. Neither was tried. Until then, check the clocks and run `clockwork recover accept-time --clocks-are-right`.
+An independent test on real processes later reached the same stall with no restart, by a leap of all clocks in the moment of finalizing.
 
-**Tests.** The scenario `finalized-shard-restarts-before-its-first-entry` is expected to fail, and did with each of 40 seeds. The storm's check is unchanged, so a fresh seed can fail it again.
+**Fix.** To drop the denial for that entry would be short, but a false leap during the restart would then become ledger time at once, and expire holds. So the calendar begins at the last dated entry, and the rest is a gap.
+We expected that to need a new rule of the ledger. It needs none: a calendar begins at the time of the first slot that has clocks, and a sequencer may frame any slot that it has not closed. So a shard without a calendar frames the first slot of its epoch, with no commands. Release 0.5 replays that alike.
+
+No shard serves under version 16 any more, and this entry was the last use of the old rules. `clock/dated`, the voters' counts and their model are gone.
+
+**Tests.** `time/leap_as_an_upgrade_is_finalized_stops_every_shard.py` migrates a cluster of release 0.4 into a leap. The scenario `finalized-shard-restarts-before-its-first-entry` remains, for the upgrade from 0.5.
+
+**Cost.** The time from a migrated shard's last entry to its start is an outage. Holds wait for half of it, unless the operator runs `recover accept-time`.

@@ -1,6 +1,6 @@
 # After a leap of all wall clocks, payments wait for a standby's heartbeat
 
-Severity: stall of up to 100 ms. Status: open. Date: 2027-01-10.
+Severity: stall of up to 100 ms. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** The simulator, with seed 64000936 of the profile `leaps` at c5f533d6. It was the only one of its kind in about 1,600 seeds, among the failures of [a wrong check](check-blames-a-wall-clock-for-a-dead-connection.md).
 
@@ -11,6 +11,9 @@ The voters answer at once, and two of them run on those machines. But `WallTime:
 
 The script shows what it takes. With eight seeds each, a payment misses 50 ms with all of them, and 110 ms with none. None misses 50 ms without the leap, without spares, or with the voters on machines of their own.
 
-**Fix.** None yet. A machine's time should probably be its most recent word. That changes the wall time of entries wherever a voter shares a machine, and it was found too late to check that before release 0.5. It has not been tried.
+**Fix.** A machine's time is its newest word. We expected that to be enough, and the scenario still failed. A call ends with its quorum, which may be just the voters beside the replicas, and the next call came after 500 ms.
+So a replica in doubt now asks again every 10 ms, for the 100 ms after which the standbys have spoken anyway.
 
-**Tests.** The scenario `leap-waits-for-a-standbys-heartbeat` is expected to fail. The check of the profile `leaps` is unchanged, so a fresh seed fails it now and then.
+**Tests.** The scenario `leap-waits-for-a-standbys-heartbeat`.
+
+**Cost.** Up to ten more reads of the voters for each replica whose own clock leaps.

@@ -20,4 +20,6 @@ By reading, the same holds if the machines were suspended, so that their monoton
 **What was considered.** A shard that waited for the voters without a limit would be safe, as the model shows. But a whole shard serves without them, and payments would stop for the sake of an order on which no answer depends.
 A cold start could listen for as long as `crash_after`, which would add that time to every such outage. Or a member could ask the voters after every pause of 250 ms. With the voters away, a pause within `crash_after` would then cause refusals, against another promise. Neither was built.
 
-**Tests.** The scenarios `paused-shard-wakes-with-nobody-to-ask` and `pause-within-crash-after-hides-a-cold-start` are expected to fail. The case with the voters in reach has no test yet, and the check's record gives its steps.
+**Since release 0.5,** [the second way](waker-vouches-for-a-stale-slot-clock.md) and [the long `crash_after`](pause-within-crash-after-hides-a-cold-start.md) are fixed. A suspension that the host knows of counts as a pause. What remains is the shard that can ask nobody, and a suspension that a hypervisor hides.
+
+**Tests.** The scenario `paused-shard-wakes-with-nobody-to-ask` is expected to fail.

@@ -1,6 +1,6 @@
 # A starved survivor makes holds wait longer after an outage
 
-Severity: other, a late hold. Status: open. Date: 2027-01-10.
+Severity: other, a late hold. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** The outside audit, once [a review](../runs/review-of-changed-tests.md) had it count an outage from the shard's last answer. `clocks_of_a_survivor_need_a_second_2x1` failed on a busy host.
 
@@ -11,6 +11,13 @@ No hold expires early, and no money is wrong.
 So ledger time falls behind by what the host takes. The calendar adds that to the outage which follows, and waits for half of the sum. By reading, the excess is at most 2.5 s.
 
 **What was tried.** We first took the guarantee to count the time for which the machines were away, which was 9.8 s, and reworded it so. A second reader objected that it most naturally means the time without service, and that a promise must not be reworded because its test has failed. We took that back.
-No fix was built. A survivor that trusted its own clocks would let one machine expire every hold. One that stopped as soon as it had lost time would refuse payments to spare a hold 2.5 s.
+Release 0.5 had no fix. We thought that a survivor which trusted its own clocks would let one machine expire every hold. One that stopped as soon as it had lost time would refuse payments to spare a hold 2.5 s.
 
-**Test.** The scenario `starved-survivor-makes-holds-wait-longer` is expected to fail. Without its line `starve` it keeps the bound.
+**Fix.** That fear was wrong, since no reading is carried forward by more than 5 s, whatever carries it. A survivor whose clocks run fast could always get so far ahead, and the guarantee allows for it.
+So a stall of up to 250 ms now counts as time that has passed, while the node's own wall clock is steady. A single jump of its clocks then moves another machine's word by no more than sound clocks differ. A longer stall is a pause, and so an outage in its own right.
+
+A review had proposed to credit half of the stalled time to the calendar's wait. An entry logs the least of its frames' figures, so the credit would be lost as soon as a second replica returned. It would have to be a new rule of the ledger, which we did not build.
+
+**Test.** The scenario `starved-survivor-makes-holds-wait-longer`.
+
+**Cost.** A lone replica whose two clocks make many small jumps together can get up to 5 s ahead, as one with fast clocks can.

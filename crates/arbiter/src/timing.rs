@@ -18,6 +18,9 @@ pub(crate) const PROVE_DISK_EVERY: Duration = Duration::from_secs(3);
 /// if the voter had been stopped for this long, or if the clock is set before it starts.
 pub(crate) const RECEIPT_LIFETIME: Duration = Duration::from_secs(60);
 
+/// A file that the disk fails to read is read again after this long, a few times, before it counts as damaged.
+pub(crate) const BETWEEN_REREADS: Duration = Duration::from_millis(500);
+
 /// Once any write has taken this long, the voter answers nothing until it ends.
 pub(crate) const HUNG_WRITE: Duration = Duration::from_secs(3);
 

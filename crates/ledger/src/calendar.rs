@@ -60,7 +60,9 @@ impl Calendar {
         Some(before.unwrap_or(first).advanced(slot_time, clocks))
     }
 
-    fn advanced(self, slot_time: UnixTime, clocks: Clocks) -> Self {
+    /// The calendar after an entry of this slot, with these `clocks`.
+    #[must_use]
+    pub fn advanced(self, slot_time: UnixTime, clocks: Clocks) -> Self {
         let wall = UnixTime(clocks.wall.0 - clocks.wall.0 % 1_000);
         let step = Some(slot_time - self.slot_time).filter(|&it| it <= Self::LONGEST_STEP);
         let step_micros = step.unwrap_or_default().min(clocks.ran).as_micros() as u64;

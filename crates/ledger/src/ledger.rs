@@ -448,6 +448,10 @@ impl Ledger {
         self.state.calendar.set(Calendar::after(before, entry));
         let now = self.time_of(entry);
         self.state.latest_millis = self.calendar().map_or(now, |it| it.latest()).millis();
+        self.state.oldest_millis = match entry.clocks().is_some_and(|it| it.enforces_window) {
+            true => self.state.idempotency_table.start_of_window(now.millis()),
+            false => 0,
+        };
         if must_wait {
             self.state.fence.change(|it| *it = it.waiting_through(self.state.latest_millis));
         }

@@ -293,10 +293,6 @@ pub enum Event {
     #[error("cannot change epoch yet: {0}")]
     Stuck(Stuck),
     #[error(
-        "refusing requests: most clocks would make ledger time leap, but {clock} is {seconds} s behind them; set the wrong ones right"
-    )]
-    TimeContradicted { clock: Contradictor, seconds: u64 },
-    #[error(
         "most wall clocks are {wall_ahead_seconds:+} s from ledger time, which meets them in {} s unless they are set right",
         closes_in.as_secs()
     )]

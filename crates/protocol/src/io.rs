@@ -45,7 +45,7 @@ pub struct Config {
 /// The host's clocks at one instant.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Now {
-    /// Never runs backward.
+    /// Never runs backward, and no time daemon changes its pace.
     pub monotonic: Moment,
     /// May be wrong, and may be stepped.
     pub wall: UnixTime,
@@ -53,6 +53,13 @@ pub struct Now {
     pub slot_clock_error: i64,
     /// How much `monotonic` has missed while the host knew that it was suspended.
     pub slept: Duration,
+}
+
+impl Now {
+    /// The time since `earlier`, with any suspension that the host knows of.
+    pub fn since(self, earlier: Self) -> Duration {
+        (self.monotonic - earlier.monotonic) + self.slept.saturating_sub(earlier.slept)
+    }
 }
 
 /// Something that the driver must do.

@@ -66,7 +66,7 @@ pub struct Status {
     pub ledger_time: UnixTime,
     /// How far ledger time is ahead of its own wall clock (or behind, if negative).
     pub lead_nanos: i64,
-    /// Before version 17, the clock that forbids a leap of ledger time, while the node refuses requests for that reason.
+    /// The clock that forbids a leap of ledger time. Only release 0.5 names one, in a shard that has no calendar yet.
     #[serde(default, deserialize_with = "tagged::or_default")]
     pub contradictor: Option<crate::Contradictor>,
     /// How far the farthest slot clock, of a peer or a voter of another shard, is ahead of its own (or behind, if negative).

@@ -56,7 +56,8 @@ pub struct Timing {
     pub stale_after_waking: Duration,
     /// A member that is blamed for the end of two epochs within this time is left out, even if it is back (1.05 s).
     pub repeat_offence: Duration,
-    /// A cold start waits this long to hear the standbys (300 ms), which is three of their heartbeats.
+    /// A cold start waits this long to hear the standbys (300 ms), which is three of their heartbeats. A member that wakes from a pause of
+    /// seconds waits no longer for machines to vouch for that.
     pub standbys_word: Duration,
     /// A proposer that may be cut off leaves the other side this long to go first, even behind a hung disk (1.1 s).
     pub give_way: Duration,
@@ -152,8 +153,6 @@ pub struct Timing {
     pub arbiter_watch: Duration,
     /// The same while it needs no lease and has had a reply (1 s, and longer from 32 shards on).
     pub idle_arbiter_watch: Duration,
-    /// Within this time every voter that is up has replied to a call, even one that the call did not wait for (500 ms).
-    pub slowest_voter: Duration,
     /// A member that wakes from a long pause and hears no other waits this long for the voters' mark (500 ms).
     pub mark_overdue: Duration,
     /// A node that only looks for news at the voters, or gets no reply from them, leaves at least this long between two reads (none,
@@ -283,7 +282,6 @@ impl Timing {
             recruit_wait: slot * 80,
             arbiter_watch: millis(1_000),
             idle_arbiter_watch: millis(1_000) * settings.idle_call_spacing(),
-            slowest_voter: millis(500),
             mark_overdue: hung / 2,
             arbiter_poll: (millis(4) * settings.shards.saturating_sub(32).into()).min(millis(1_000)),
             evidence: millis(1_000).max(millis(20) * settings.shards.into()),

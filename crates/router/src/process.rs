@@ -119,7 +119,6 @@ impl Process {
         let of_shard = self.replica().and_then(Node::configuration).map(|it| it.version);
         if let Some(version) = in_use.max(of_shard) {
             controller.learn_version(version);
-            self.forwarder.learn_version(version);
         }
         // Every process has a router, whether or not gateways are meant to use it.
         let Grid { routers, spares, .. } = self.config.grid;

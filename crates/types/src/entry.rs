@@ -81,6 +81,8 @@ pub struct Clocks {
     pub vouched: Duration,
     /// Whether an operator has said that `wall` is right.
     pub is_accepted: bool,
+    /// Whether the entry refuses every ID that is older than the retry window, as a cluster for development does. Since version 18.
+    pub enforces_window: bool,
 }
 
 impl Clocks {
@@ -93,25 +95,27 @@ impl Clocks {
 
     /// Clocks that show `wall`, and are to be believed.
     pub fn accepted(wall: UnixTime) -> Self {
-        Self { wall, ran: Duration::ZERO, vouched: Duration::ZERO, is_accepted: true }
+        Self { wall, ran: Duration::ZERO, vouched: Duration::ZERO, is_accepted: true, enforces_window: false }
     }
 
-    /// `wall u64 | ran u64 | vouched u64 | is accepted u8`, in nanoseconds.
+    /// `wall u64 | ran u64 | vouched u64 | flags u8`, in nanoseconds. The lowest bit says that it is accepted, and the next enforces the window.
     pub fn to_bytes(&self) -> [u8; Self::BYTES] {
         let nanos = |span: Duration| u64::try_from(span.as_nanos()).unwrap_or(u64::MAX);
         let words = [self.wall.0, nanos(self.ran), nanos(self.vouched)].map(u64::to_le_bytes);
-        let mut bytes = [self.is_accepted.into(); Self::BYTES];
+        let mut bytes = [u8::from(self.is_accepted) | u8::from(self.enforces_window) << 1; Self::BYTES];
         bytes[..size_of_val(&words)].copy_from_slice(words.as_flattened());
         bytes
     }
 
     /// Reads those bytes.
     pub fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
+        let (wall, ran, vouched, flags) = (reader.u64()?, reader.u64()?, reader.u64()?, reader.u8()?);
         Ok(Self {
-            wall: UnixTime(reader.u64()?),
-            ran: Duration::from_nanos(reader.u64()?),
-            vouched: Duration::from_nanos(reader.u64()?),
-            is_accepted: reader.u8()? != 0,
+            wall: UnixTime(wall),
+            ran: Duration::from_nanos(ran),
+            vouched: Duration::from_nanos(vouched),
+            is_accepted: flags & 1 != 0,
+            enforces_window: flags & 2 != 0,
         })
     }
 }

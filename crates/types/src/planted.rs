@@ -56,8 +56,6 @@ pub enum Bug {
     TrustOneClock,
     /// Rule 5: the local monotonic clock carries other machines' readings forward.
     CarryReadingsForward,
-    /// Rule 5: a slot that was within the limit when it was closed is confirmed whatever has been heard since.
-    ConfirmBeyondLimit,
     /// Rule 5: a member whose slot clock was set back waits for the slots that it has closed.
     WaitForClosedSlots,
     /// Rule 5: the arbiter's clock counts as a machine of its own, wherever it runs.
@@ -82,14 +80,26 @@ pub enum Bug {
     FollowFirstGuess,
     /// Rule 14: a node offers to be a member before the others can have heard its guess.
     JoinRightAfterGuess,
-    /// Rule 14: a shard that has just been finalized places requests by the date, although other shards' slots are far beyond it.
-    PlaceByDatedClock,
     /// Rule 14: after a cold start a replica guesses from its own log, and not from the voters' mark.
     GuessByOwnLogAlone,
     /// Rule 14: a member that wakes from a long pause listens for running members, and takes no notice of the mark.
     WakerIgnoresMark,
     /// Rule 14: it goes beyond the mark, and answers there before the voters know.
     WakerKeepsGuessToItself,
+    /// Rule 14: a process that was paused in an iteration sends its datagrams before it has noticed that.
+    SendBeforeNoticingPause,
+    /// Rule 14: a waker takes a heartbeat that waited in its paused sender for the word of a running member.
+    OldHeartbeatEndsWaking,
+    /// Rule 14: a waker hides its slot clock until it answers, so those that wake together do not hear each other.
+    WakersHideFromEachOther,
+    /// Rule 14: a member takes no notice of a pause that is within `crash_after`.
+    PauseWithinCrashIsShort,
+    /// Rule 5: a member that wakes closes slots before the machines that ran on can vouch for its pause.
+    WakerGoesByOldReadings,
+    /// Rule 5: a steady clock that is a little slow does not vouch for the time that it shows.
+    SlowClockVouchesForNothing,
+    /// Rule 5: short stalls do not carry other machines' readings forward.
+    StallsAreNoTime,
     /// Rule 14: a cold start uses its guess so soon that a member can miss it in a short pause.
     GuessWithinShortPause,
     /// Rule 14: the voters hear how far the slots have come only when an epoch begins.
@@ -104,26 +114,6 @@ pub enum Bug {
     JoinerInDoubtNeverCopies,
     /// Rule 14: pacers do not learn that a shard which follows them is far ahead.
     PacersIgnoreFollowers,
-    /// Rule 5: most clocks are enough for a leap of ledger time.
-    LeapOnMajority,
-    /// Rule 5: a leap is measured from the last commit, so small ones do not add up.
-    ForgetSmallLeaps,
-    /// Rule 5: a clock that is behind the ledger has as much say as any other.
-    HeedClockBehindLedger,
-    /// Rule 5: a node that joins an idle shard takes the time since the last entry for a leap.
-    KeepOwnSteadyTime,
-    /// Rule 5: a node that starts during a leap of all wall clocks believes them, whatever its peers have seen.
-    CountTimeAlone,
-    /// Rule 5: a node counts the time that passes from what most wall clocks show, although the log or another clock is far beyond.
-    CountFromOldClocks,
-    /// Rule 5: a count that began before any voter was heard stands, although their clocks are far beyond it.
-    CountOutrunsVoters,
-    /// Rule 5: the count of time goes on from the last commit, so small steps of all wall clocks do not add up.
-    CountFromLastCommit,
-    /// Rule 5: nodes that all start during a leap of all wall clocks believe them, whatever the voters have seen.
-    VotersDenyNoLeap,
-    /// Rule 5: a node denies the time for which its host knows that it was suspended.
-    SleepIsNoTime,
     /// Rule 4: a spare's replica whose replay differs tells its shard that the replicas disagree.
     DifferingReplayIsHeard,
     /// Rule 4: a spare whose replay has differed goes on offering to be a replica.
@@ -146,12 +136,6 @@ pub enum Bug {
     TrustClockAfterPause,
     /// Rule 14: a request that arrives while a member sets its clock after a pause is placed by what that clock showed then.
     TrustArrivalWhileListening,
-    /// Rule 14: a shard keeps its lag although another has been set to the wall clocks.
-    StayBehindAnotherShardsStep,
-    /// Rule 14: a shard without pacers steps to its wall clocks as early as the pacers do.
-    StepBeforePacers,
-    /// Rule 5: a witness never asks the arbiter for the time.
-    WitnessNeverAsksTime,
     /// Rule 6: joiners alone may make up a shard's new replicas.
     JoinersAlone,
     /// Rule 7: a swap whose reply was lost is taken to have won.
@@ -403,8 +387,6 @@ pub enum Bug {
     PathVerdictNeverLapses,
     /// A sequencer queues more than it can frame in a second.
     QueueBeyondASecond,
-    /// A slot clock follows the one that seems furthest ahead, whatever the wall clocks say.
-    FollowFastestClock,
     /// A joiner's slot clock never comes down to the members'.
     JoinerClockNeverStepsBack,
     /// A reading that waited in a queue counts as if it had taken half its round trip.
@@ -427,16 +409,8 @@ pub enum Bug {
     PingPeers,
     /// A new process offers to be a member before it has heard the other shards' clocks.
     JoinBeforeClockIsSet,
-    /// Each shard is pulled hard toward its own wall clocks, however near they are.
-    PullHardTowardWalls,
-    /// A shard that is behind its wall clocks is pulled hard toward them whenever it hears no other shard.
-    HurryWhenOtherShardsAreSilent,
-    /// Shards that are a second ahead of their wall clocks are pulled hard toward them.
-    HurryBackToWalls,
     /// A slot clock is steered by its own shard's clocks alone.
     IgnoreOtherShardsClocks,
-    /// A shard steps its clocks back when half of the clocks that it hears are behind.
-    StepBackInATie,
     /// A replica keeps the session of a router that has died, and asks it in every slot whether it has its replies.
     KeepHungSessions,
     /// A router with no serving replica asks for a heartbeat no more often than an idle one.
@@ -465,8 +439,6 @@ pub enum Bug {
     FrameFarAheadOfLedger,
     /// An epoch is sealed for a slow member although its only stand-in is being kept out as slow.
     SealForSidelinedStandIn,
-    /// A member whose slot clock is far behind its steady time tells that clock's time as the steady one.
-    SetBackClockIsToldAsSteady,
     /// A member counts as slow for the time that losses within the bound cost.
     LossesLookSlow,
     /// A member counts as late after five slots, which healthy members on busy machines often are.

@@ -151,7 +151,7 @@ pub struct Tuning {
     pub feed_awaits_archiver: bool,
     // The cluster file's key of this name says what it gains, why it is off and when to turn it on. See also
     // journal/decisions/settings.md.
-    /// Whether a sequencer refuses every ID that is older than the retry window, even if the horizon has not passed it.
+    /// Whether its entries have the ledger refuse every ID that is older than the retry window, even if the horizon has not passed it.
     pub enforce_retry_window: bool,
 }
 

@@ -13,6 +13,9 @@ const TOLERANCE_NANOS: u128 = 500_000_000;
 /// They may also drift apart by one part in this many, which is more than a time daemon slews.
 const SLEW_ONE_IN: u128 = 8;
 
+/// A restart that takes longer ends the count, as a long pause does.
+const LONGEST_RESTART: Duration = Duration::from_secs(5);
+
 /// One process's count.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Steadiness {
@@ -31,6 +34,15 @@ impl Steadiness {
     /// A count that begins at these readings. The host knows that it has `slept` for so long, which `monotonic` has missed.
     pub fn new(monotonic: Moment, slept: Duration, wall: UnixTime) -> Self {
         Self { monotonic, slept, wall, gained_nanos: 0, steady_for: Duration::ZERO }
+    }
+
+    /// Takes over the count of an earlier process of the same boot, which last looked `unseen` ago. It was `steady_for` so long then, with a clock
+    /// that showed `wall`.
+    pub fn inherit(&mut self, wall: UnixTime, steady_for: Duration, unseen: Duration) {
+        let gained = (wall + unseen).0.abs_diff(self.wall.0);
+        if unseen <= LONGEST_RESTART && u128::from(gained) <= TOLERANCE_NANOS {
+            self.steady_for = steady_for + unseen;
+        }
     }
 
     /// Takes the next readings.
@@ -86,6 +98,17 @@ mod tests {
     #[test]
     fn a_jump_of_the_monotonic_clock_adds_next_to_nothing() {
         assert_eq!(count(&[MINUTE, (1, [86_400_000, 0, 100])]), 60_500);
+    }
+
+    #[test]
+    fn a_quick_restart_keeps_the_count_unless_the_wall_clock_was_stepped_meanwhile() {
+        let after = |unseen, by_wall| {
+            let (then, seconds) = (UnixTime(1 << 60), Duration::from_secs);
+            let mut count = Steadiness::new(Moment(0), Duration::ZERO, then + seconds(by_wall));
+            count.inherit(then, seconds(60), seconds(unseen));
+            count.steady_for().as_secs()
+        };
+        assert_eq!([after(2, 2), after(2, 3), after(2, 0), after(6, 6)], [62, 0, 0, 0]);
     }
 
     #[test]

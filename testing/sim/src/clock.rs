@@ -11,9 +11,6 @@ use crate::random_source::RandomSource;
 /// The true Unix time at which every run begins.
 const DAWN: UnixTime = UnixTime(1_800_000_000_000_000_000);
 
-/// Sound wall clocks differ by up to twice this, and steering must cope with that.
-const SOUND_WALL_ERROR_NANOS: i64 = 62_500_000;
-
 const MILLION: i128 = 1_000_000;
 
 /// The true Unix time, `now` into a run.
@@ -71,11 +68,6 @@ impl Clock {
     /// Makes the monotonic clock jump and drift as `faults` say, and perhaps the wall clock with it.
     pub fn set_faults(&mut self, faults: ClockFaults, now: Duration) {
         self.faults.set(faults, self.sound_monotonic(now));
-    }
-
-    /// Whether a step has taken the wall clock further from the true time than a sound one may be.
-    pub fn is_wall_wrong(&self) -> bool {
-        (self.wall_offset + self.wall_step).abs() > SOUND_WALL_ERROR_NANOS
     }
 
     /// What the crystal counts in `span`.

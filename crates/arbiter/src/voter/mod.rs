@@ -1,5 +1,6 @@
 //! A voter's process: its port, its steward and its metrics.
 
+mod clock;
 mod guard;
 pub mod log;
 mod monitor;
@@ -90,7 +91,7 @@ pub fn serve(cluster: &Cluster, voter: &VoterConfig) -> Result<Ending, ArbiterEr
 fn watch_clock(store: &Store) -> ! {
     loop {
         thread::sleep(Steadiness::LOOK_EVERY);
-        store.clock();
+        store.watch_clock();
     }
 }
 

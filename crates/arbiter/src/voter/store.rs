@@ -10,21 +10,20 @@ use std::sync::{Condvar, Mutex, MutexGuard};
 use std::time::Duration;
 
 use config::{Cluster, VoterConfig};
-use net::since_boot;
 use register::{Chain, ChainState, Misses, Record, Reply, Request, Seat, Summary, Voter, VoterId};
-use types::{Configuration, MachineTime, Moment, ReplicaId, Steadiness, VersionState, VoterClock};
+use types::{Configuration, MachineTime, Moment, ReplicaId, VersionState};
 
+use super::clock::Clock;
 use super::log::Log;
 use crate::ArbiterError;
 use crate::message::{Roll, peer_of};
-use crate::timing::{HUNG_WRITE, SLOW_WRITE, now, wall_clock};
+use crate::timing::{HUNG_WRITE, SLOW_WRITE, now};
 
 const NEVER_POISONED: &str = "nothing panics while it has the voter's lock";
 
 pub(crate) struct Store {
     folder: PathBuf,
-    machine: u32,
-    clock: Mutex<(VoterClock, Steadiness)>,
+    clock: Mutex<Clock>,
     state: Mutex<State>,
     synced: Condvar,
 }
@@ -51,7 +50,7 @@ impl Store {
     /// Begins a new life of `voter`, on whatever its folder has.
     pub fn open(cluster: &Cluster, voter: &VoterConfig) -> Result<Self, ArbiterError> {
         let log = Log::open(&voter.data_dir, cluster.id, VoterId(voter.number), cluster.grid.shards.into())?;
-        let life = log.life();
+        let (life, clock) = (log.life(), Clock::start(cluster.voter_machine(voter), log.clock_note().ok()));
         let state = State {
             voter: Voter::new(Seat { peer: peer_of(voter), life }, log.states().cloned())
                 .heir_of(log.forebears()),
@@ -62,14 +61,9 @@ impl Store {
             write_begun_at: now(),
             has_failed: false,
         };
-        let (folder, machine) = (voter.data_dir.clone(), cluster.voter_machine(voter));
         Ok(Self {
-            folder,
-            machine,
-            clock: Mutex::new((
-                VoterClock::start(life.incarnation, since_boot(), wall_clock()),
-                Steadiness::new(now(), since_boot() - now(), wall_clock()),
-            )),
+            folder: voter.data_dir.clone(),
+            clock: Mutex::new(clock),
             state: Mutex::new(state),
             synced: Condvar::new(),
         })
@@ -79,12 +73,12 @@ impl Store {
         self.state().voter.seat().clone()
     }
 
-    /// It must be read [often](Steadiness::LOOK_EVERY), whether or not anybody asks.
     pub fn clock(&self) -> MachineTime {
-        let (clock, steadiness) = &mut *self.clock.lock().expect(NEVER_POISONED);
-        let (monotonic, since_boot, wall) = (now(), since_boot(), wall_clock());
-        steadiness.observe(monotonic, since_boot - monotonic, wall);
-        MachineTime { steady_for: steadiness.steady_for(), ..clock.tell(self.machine, since_boot, wall) }
+        self.clock.lock().expect(NEVER_POISONED).read()
+    }
+
+    pub fn watch_clock(&self) {
+        self.clock.lock().expect(NEVER_POISONED).watch();
     }
 
     /// They may be ahead of the disk.
@@ -287,14 +281,6 @@ mod tests {
         let read = Request { mark, ..Request::new(tag, Chain::Shard(ShardId(0)), None, None, Ask::Read) };
         let replies = store.handle(&[read], |_| true, |_, record| panic!("it tells of {record:?}"));
         assert_eq!(replies.unwrap()[0].mark, mark);
-    }
-
-    #[test]
-    fn a_reply_tells_the_monotonic_clock_of_this_life() {
-        let (_folder, store) = &open();
-        let (before, reply) = (since_boot(), ask(store, 0, Ask::Read).unwrap().remove(0));
-        let (life, monotonic) = reply.clock.monotonic.unwrap();
-        assert!(life == reply.from.life.incarnation && (before..=since_boot()).contains(&monotonic));
     }
 
     #[test]

@@ -36,6 +36,11 @@ impl IdempotencyTable {
         id.millis() + self.retry_window_millis < now_millis
     }
 
+    /// The earliest time of an ID that is not old.
+    pub fn start_of_window(&self, now_millis: u64) -> u64 {
+        now_millis.saturating_sub(self.retry_window_millis)
+    }
+
     fn period_millis(&self) -> u64 {
         (self.retry_window_millis / PERIODS_IN_WINDOW).max(1)
     }

@@ -171,6 +171,8 @@ pub struct State {
     pub calendar: Value<Checked<Option<crate::Calendar>>>,
     /// The later of ledger time and the wall clocks. It is set as each entry begins.
     pub latest_millis: u64,
+    /// Older IDs are refused, although they may be remembered. It is zero unless that entry enforces the retry window.
+    pub oldest_millis: u64,
 }
 
 impl State {
@@ -207,6 +209,7 @@ impl State {
             effort_spent: Value::default(),
             calendar: Value::default(),
             latest_millis: 0,
+            oldest_millis: 0,
         };
         state.share_out_budgets();
         Ok(state)
@@ -274,6 +277,7 @@ impl State {
             effort_spent,
             calendar,
             latest_millis: _,
+            oldest_millis: _,
         } = self;
         calendar.undo_step(undo_step);
         accounts.undo_step(undo_step);
@@ -395,6 +399,10 @@ impl State {
             let is_valid = command.request.is_valid_under(self.rules);
             let refusal = if is_valid { Outcome::MOVED } else { Outcome::INVALID };
             return Answer::undecided(refusal).encode_result(position, results);
+        }
+        let request = &command.request;
+        if request.id.millis() < self.oldest_millis && request.takes_id_memory() && !request.kind.is_late() {
+            return Answer::undecided(Outcome::TOO_OLD).encode_result(position, results);
         }
         self.payload.clear();
         if let Some(first) = self.repeated_authorization(command) {

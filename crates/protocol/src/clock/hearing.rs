@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::Calendar;
 use types::planted::Bug;
-use types::{Configuration, Epoch, ReplicaId, ReplicaSet, Slot, UnixTime, Version};
+use types::{Configuration, Epoch, ReplicaId, ReplicaSet, UnixTime};
 
 use super::Reading;
 use crate::Now;
@@ -29,24 +29,15 @@ pub struct Hearing<'a> {
     pub configuration: Option<&'a Configuration>,
     /// Whether that configuration names the node.
     pub is_member: bool,
-    /// The last slot that the node has reported as committed.
-    pub committed: Slot,
     /// When the last slot began that its shard is known to have logged.
     pub logged: Option<UnixTime>,
     /// Its ledger's.
     pub calendar: Option<Calendar>,
-    /// Whether its shard's slots may still tell the date.
-    pub has_dated_slots: bool,
 }
 
 impl<'a> Hearing<'a> {
     pub(super) fn epoch(self) -> Epoch {
         self.configuration.map_or(Epoch(0), |it| it.epoch)
-    }
-
-    /// Whether it makes frames, and those carry the wall clocks.
-    pub(super) fn logs_clocks(self) -> bool {
-        !self.cx.is_witness() && self.configuration.is_some_and(|it| it.version >= Version::RELEASE_0_5)
     }
 
     /// The shard's replicas, its witnesses that are members, and this node.
@@ -68,12 +59,5 @@ impl<'a> Hearing<'a> {
             return Some((cx.config.place.machine, own));
         }
         Some((peers.heard(node)?.report.place.machine, peers.wall_of(node)?))
-    }
-
-    /// The voters' recent readings, the likeliest first.
-    pub(super) fn voters_walls(self) -> impl Iterator<Item = OfMachine> {
-        let apart = if Bug::CountArbitersMachineTwice.is_planted() { u32::MAX } else { 0 };
-        let walls = self.arbiter.walls_within(self.cx, RECENT_FOR);
-        walls.iter().map(move |&(machine, reading)| (machine ^ apart, reading))
     }
 }

@@ -2,16 +2,17 @@
 //!
 //! Any one machine's clocks may be wrong by any amount, and all wall clocks may be wrong together. So two things are kept apart:
 //!
-//! - The `slot_clock` sets the pace and the order. It tells no date, and no wall clock steers or limits it.
-//! - The `wall_time` is input. Frames carry it into the log, and the ledger decides when to believe it.
+//! - The `slots` set the pace and the order. They tell no date, and no wall clock steers or limits them.
+//! - The `dates` are input. Frames carry them into the log, and the ledger decides when to believe them.
 //!
 //! A node's `Timekeeper` owns both, and sees the rest of the node only as a `Hearing`.
 
-pub mod dated;
+mod dates;
 pub mod guess;
 mod hearing;
 mod peer_clock;
 mod slot_clock;
+mod slots;
 mod timekeeper;
 mod tree;
 mod waking;
@@ -84,11 +85,6 @@ impl Estimate {
     /// The time in the range that is nearest to `time`.
     pub fn nearest(self, time: UnixTime) -> UnixTime {
         time.clamp(self.earliest, self.latest)
-    }
-
-    /// Whether `time` is in the range, give or take [`TOLERANCE`].
-    pub fn agrees_with(self, time: UnixTime) -> bool {
-        (time - self.latest).max(self.earliest - time) <= TOLERANCE
     }
 }
 

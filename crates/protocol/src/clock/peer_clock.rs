@@ -8,7 +8,7 @@ use types::{Incarnation, Moment, UnixTime};
 use crate::Now;
 use crate::clock::{Reading, difference, shifted};
 use crate::context::Context;
-use crate::transport::datagram::{Clocks, TimeSeen};
+use crate::transport::datagram::Clocks;
 
 /// Clock readings are compared over this long. Delay only ever makes a reading look old, so the best one of
 /// a window is nearly free of it.
@@ -61,14 +61,10 @@ impl Delay {
 
 pub struct PeerClock {
     wall: Option<Reading>,
-    /// Its monotonic clock, as of the same instant.
-    pub monotonic: Moment,
-    pub time_seen: Option<TimeSeen>,
     /// Its slot clock, allowing for the reading's way. That is known only once it has heard this node too.
     slot_clock: Option<Reading>,
     /// How far its slot clock is ahead of its own wall clock.
     lead: i64,
-    steady_time: Option<UnixTime>,
     /// See [`Clocks::lag`]: in this window, and in the one before.
     lags: [Option<i64>; 2],
     delay: Delay,
@@ -85,11 +81,8 @@ pub struct PeerClock {
 impl PeerClock {
     pub const UNKNOWN: Self = Self {
         wall: None,
-        monotonic: Moment(0),
-        time_seen: None,
         slot_clock: None,
         lead: 0,
-        steady_time: None,
         lags: [None; 2],
         delay: Delay::UNKNOWN,
         windows_measured: 0,
@@ -103,8 +96,6 @@ impl PeerClock {
         let (heard_at, lag) = (now.monotonic, difference(now.monotonic.0, theirs.monotonic.0));
         self.lags[0] = Some(self.lags[0].map_or(lag, |least| least.min(lag)));
         self.lead = difference(theirs.reading.0, theirs.wall.0);
-        (self.steady_time, self.monotonic) = (theirs.steady_time(), theirs.monotonic);
-        self.time_seen = theirs.time_seen();
         let Some((_, their_lag)) = theirs.lag.filter(|(about, _)| *about == me) else {
             self.wall = Some(Reading { time: theirs.wall, heard_at, uncertainty: UNKNOWN_AGE });
             self.slot_clock = None;
@@ -174,10 +165,6 @@ impl PeerClock {
 
     pub fn slot_clock(&self) -> Option<Reading> {
         self.slot_clock
-    }
-
-    pub fn steady_time(&self) -> Option<UnixTime> {
-        self.steady_time
     }
 
     pub fn lead(&self) -> i64 {

@@ -3,6 +3,9 @@
 //! Another shard may have made a cold start meanwhile, answered far beyond this clock, and stopped. So the replica knows no more than a new
 //! process. It must meet a member or see the voters' mark, and a guess that it then makes is on their disks before it is used.
 //!
+//! Until then it shows its clock to nobody. Others may have woken with it, each with a clock or a guess of its own. So it then shows its
+//! clock and goes on listening, and all have come together before any of them answers.
+//!
 //! A whole shard serves without the voters. So a member that hears neither goes on by its own clock in the end.
 
 use std::time::Duration;
@@ -20,6 +23,24 @@ use super::{Reading, Vote};
 pub enum Errand {
     ReadMark,
     KeepGuess,
+}
+
+/// How far a replica has come since its last long pause.
+#[derive(Clone, Copy)]
+pub(super) enum Wakefulness {
+    /// It does not know how far the slots have come.
+    Waking(Waking),
+    /// It knows, and closes none before this moment.
+    Listening {
+        until: Moment,
+    },
+    Awake,
+}
+
+impl Wakefulness {
+    pub fn waking(self) -> Option<Waking> {
+        if let Self::Waking(waking) = self { Some(waking) } else { None }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -58,15 +79,18 @@ impl Waking {
     /// Takes the mark in the reply to the call that is in flight.
     pub fn hear_mark(&mut self, hearing: Hearing<'_>, mark: Option<SlotMark>) {
         if hearing.arbiter.asked_at().is_some_and(|at| at >= self.asked_from) {
-            self.shown = Some(mark);
+            self.shown = Some(mark.filter(|_| !Bug::WakerIgnoresMark.is_planted()));
         }
     }
 
     /// Whether a member's clock shows about `own` now, among those that are `heard` and the one that a follower has just `told`. What came
-    /// at first may have waited in the socket.
+    /// at first may have waited in the socket. So may any reading in a sender that was paused too, which its round trip shows.
     pub fn meets_member(&self, hearing: Hearing<'_>, own: UnixTime, heard: &[Vote], told: UnixTime) -> bool {
         let Hearing { now, cx, .. } = hearing;
-        let is_fresh = |it: &Reading| now.monotonic - it.heard_at < cx.timing.settle / 4;
+        let is_fresh = |it: &Reading| {
+            now.monotonic - it.heard_at < cx.timing.settle / 4
+                && (it.uncertainty < cx.timing.settle || Bug::OldHeartbeatEndsWaking.is_planted())
+        };
         let readings = heard.iter().filter(|vote| vote.is_member).map(|vote| vote.reading).filter(is_fresh);
         let mut times = readings.map(|it| it.estimate(now.monotonic).latest).chain([told]);
         cx.since(self.woke_at) >= cx.timing.settle / 2 && times.any(|time| own - time <= FAR)

@@ -26,26 +26,9 @@ struct ArbiterClock {
     readings: Vec<(u32, Reading)>,
     /// The same, as they came.
     told: Vec<MachineTime>,
-    /// Whether the voters that the call did not wait for are among them.
-    is_complete: bool,
     came_at: Moment,
     /// This node's wall clock when it asked. Unlike the other clocks, that one shows every kind of pause.
     asked_at: UnixTime,
-}
-
-/// A call ends with its quorum, and has the other voters' clocks only from earlier calls. A small cluster keeps those readings
-/// fresh at all times. In a large one it takes a run of calls, none of them long after the last.
-#[derive(Default)]
-struct RunOfCalls(Option<(Moment, Stamp)>);
-
-impl RunOfCalls {
-    /// Notes a call, and returns whether an earlier one has left time for the `slowest` voter's reply, which is still fresh.
-    fn extend(&mut self, asked_at: Stamp, now: Now, slowest: Duration) -> bool {
-        let going_on = self.0.filter(|(_, last)| last.is_within(now, MachineTime::MAX_AGE - slowest));
-        let first = going_on.map_or(asked_at.monotonic, |(first, _)| first);
-        self.0 = Some((first, asked_at));
-        now.monotonic - first >= slowest
-    }
 }
 
 #[derive(Default)]
@@ -55,7 +38,6 @@ pub struct ArbiterClient {
     /// Whether the reply to that request counts for nothing.
     discards_reply: bool,
     replied_at: Option<Moment>,
-    run_of_calls: RunOfCalls,
     has_foreseen_swap: bool,
     health: Health,
     clock: Option<ArbiterClock>,
@@ -97,11 +79,6 @@ impl ArbiterClient {
     /// Those clocks, if this node has run for less than `span` since they were heard.
     pub fn walls_within(&self, cx: &Context, span: Duration) -> &[(u32, Reading)] {
         self.latest_walls().filter(|&(came_at, _)| cx.since(came_at) < span).map_or(&[], |(_, walls)| walls)
-    }
-
-    /// Whether those clocks include that of every voter that is up, as one right clock must be able to forbid a leap (Rule 5).
-    pub fn has_every_clock(&self) -> bool {
-        self.clock.as_ref().is_some_and(|clock| clock.is_complete)
     }
 
     /// Whether the clock of this voter's `machine` was read during the last call that brought any. If not, this node may have been
@@ -213,17 +190,10 @@ impl ArbiterClient {
                 let uncertainty = (now.monotonic - asked_at.monotonic) + it.age.min(MachineTime::MAX_AGE);
                 (it.machine, Reading { time: it.time, heard_at: now.monotonic, uncertainty })
             };
-            let is_complete = self.run_of_calls.extend(asked_at, now, cx.timing.slowest_voter)
-                || cx.config.settings.idle_call_spacing() == 1;
             let clocks = likeliest_first(clocks, now.wall);
             let readings = clocks.iter().copied().map(reading).collect();
-            self.clock = Some(ArbiterClock {
-                readings,
-                told: clocks,
-                is_complete,
-                came_at: cx.awake,
-                asked_at: asked_at.wall,
-            });
+            self.clock =
+                Some(ArbiterClock { readings, told: clocks, came_at: cx.awake, asked_at: asked_at.wall });
         }
     }
 
@@ -294,17 +264,6 @@ fn likeliest_first(clocks: &[MachineTime], own: UnixTime) -> Vec<MachineTime> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_lone_call_or_a_burst_of_them_does_not_bring_the_slowest_voters_clock() {
-        let mut run = RunOfCalls::default();
-        let calls = [0, 10, 20, 520, 1_500, 9_000, 9_500].map(|millis| {
-            let since = Duration::from_millis(millis);
-            let now = Now { monotonic: Moment(0) + since, wall: UnixTime(0) + since, ..Now::default() };
-            run.extend(Stamp::of(now), now, Duration::from_millis(500))
-        });
-        assert_eq!(calls, [false, false, false, true, true, false, true]);
-    }
 
     #[test]
     fn one_wrong_machine_never_comes_first_however_many_voters_it_has() {

@@ -13,7 +13,7 @@ use crate::clock::{PeerClock, WINDOW, difference};
 use crate::context::Context;
 use crate::membership::crash_limit::CrashLimit;
 use crate::membership::path_health::{PathHealth, Verdict};
-use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing, TimeSeen};
+use crate::transport::datagram::{Clocks, FrameHeader, Report, Standing};
 
 /// A clock is skewed once it has been outside the bound for this many windows in a row.
 const SKEWED_WINDOWS: u32 = 4;
@@ -309,21 +309,6 @@ impl Peers {
     /// When that was heard, and for how long it had been steady.
     pub fn steadiness_of(&self, node: ReplicaId) -> Option<(Moment, Duration)> {
         self.peer(node).map(|it| it.steadiness)
-    }
-
-    /// Its monotonic clock at that reading, and in which life.
-    pub fn monotonic_of(&self, node: ReplicaId) -> Option<(Incarnation, Moment)> {
-        self.peer(node).map(|it| (it.heard.incarnation, it.clock.monotonic))
-    }
-
-    /// What its last heartbeat said of the time that has passed.
-    pub fn time_seen_by(&self, node: ReplicaId) -> Option<TimeSeen> {
-        self.peer(node)?.clock.time_seen
-    }
-
-    /// The steady time of a member that is alive.
-    pub fn steady_time_of(&self, node: ReplicaId) -> Option<UnixTime> {
-        self.peer(node)?.clock.steady_time()
     }
 
     /// The slot clock of a node that is alive, and whether that is a member of `epoch` or a later one.

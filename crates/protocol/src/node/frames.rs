@@ -67,7 +67,7 @@ impl Node {
                 self.paths.handle_probe(from, datagram.len());
             }
             self.follow_path(from, heartbeat);
-            let (epoch, own) = (self.epoch(), self.timekeeper.reading(now));
+            let (epoch, own) = (self.epoch(), self.timekeeper.slots.reading(now));
             self.peers.handle_clocks(&self.cx, now, own, epoch, (from, &heartbeat.clocks));
             if heartbeat.report.is_resting && !self.peers.is_resting {
                 self.paths.due = self.paths.due.with(from);
@@ -163,6 +163,10 @@ impl Node {
 
     /// Replaces `out` with the next datagram to send, and says where to.
     pub fn poll_datagram(&mut self, now: Now, out: &mut Vec<u8>) -> Option<NodeId> {
+        // The process may have been paused since it advanced, and must then offer its slot clock to nobody (Rule 14).
+        if now.monotonic > self.cx.now.monotonic && !Bug::SendBeforeNoticingPause.is_planted() {
+            self.observe(now);
+        }
         if self.is_mute {
             (self.paths.due, self.paths.probe_due) = (ReplicaSet::EMPTY, None);
         }
@@ -231,11 +235,11 @@ impl Node {
     /// The heartbeat that ends the frame which `to` was due.
     fn end_frame(&mut self, now: Now, to: ReplicaId) -> Heartbeat {
         self.paths.end_frame(&self.cx, to);
-        let clocks = self.timekeeper.clocks_for(self.hearing(now), to);
+        let clocks = self.timekeeper.slots.clocks_for(self.hearing(now), to);
         let (link, newest_heartbeat) = (self.link(to).map(Link::state), self.peers.newest_heartbeat_of(to));
         let is_untried = self.peers.is_resting && !self.paths.has_passed(to);
         let verdict = if is_untried { Verdict::UNTRIED } else { self.peers.verdict_on(to) };
-        let steady_seconds = self.timekeeper.steady_for(now).as_secs().try_into().unwrap_or(u32::MAX);
+        let steady_seconds = self.timekeeper.dates.steady_for(now).as_secs().try_into().unwrap_or(u32::MAX);
         Heartbeat {
             report: self.report_for(to),
             clocks,

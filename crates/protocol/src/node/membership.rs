@@ -20,7 +20,7 @@ impl Node {
     pub fn handle_arbiter(&mut self, now: Now, reply: ArbiterReply) {
         self.observe(now);
         if let ArbiterReply::Current { mark, .. } = reply {
-            self.with_timekeeper(now, |timekeeper, hearing| timekeeper.hear_mark(hearing, mark));
+            self.with_timekeeper(now, |timekeeper, hearing| timekeeper.slots.hear_mark(hearing, mark));
         }
         let Some(reply) = self.look_through_parent(now, reply) else { return };
         if let ArbiterReply::Current { configuration, .. } = &reply
@@ -122,8 +122,7 @@ impl Node {
             self.note_new_epoch(&configuration);
             self.heard_committed = Point::default();
         }
-        let must_wait = self.is_early_for(now, &configuration) || configuration.needs_fence();
-        self.is_early = is_named && must_wait;
+        self.is_early = is_named && configuration.needs_fence();
         self.cx.count_replicas(Some(&configuration));
         let mut has_begun = false;
         if let ShardState::Loaded(copy, _) = &mut self.shard_state {
@@ -231,7 +230,7 @@ impl Node {
         };
         let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
         let is_whole = self.report.standing == Standing::Open && evidence.failure(&self.cx).is_none();
-        if is_whole && self.holdups.current.is_none() && self.is_time_for(now, configuration) {
+        if is_whole && self.holdups.current.is_none() && self.knows_date(now) {
             (self.whole_at, self.is_early) = (self.cx.awake, false);
         }
         // It may wait for a copy for long, and what it has not framed can still be refused.

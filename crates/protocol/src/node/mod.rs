@@ -29,10 +29,11 @@ use ledger::Ledger;
 use storage::{Done, Job, Recovery};
 use types::planted::Bug;
 use types::{
-    Configuration, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet, ShardId, Slot,
+    Clocks, Configuration, Epoch, Fingerprint, MemberId, Moment, NodeId, Point, ReplicaId, ReplicaSet,
+    ShardId, Slot, Version,
 };
 
-use crate::clock::Timekeeper;
+use crate::clock::{TOLERANCE, Timekeeper};
 use crate::context::Context;
 use crate::feed::Handover;
 use crate::membership::arbiter_client::ArbiterClient;
@@ -120,7 +121,7 @@ pub struct Node {
     is_mute: bool,
     /// When it was last a member of an open epoch that missed nobody, with a slot clock within the limit.
     whole_at: Moment,
-    /// Whether its epoch waits for the clock to reach the first slot.
+    /// Whether its epoch waits for the old members' lease to run out.
     is_early: bool,
     holdups: Holdups,
     /// When an epoch last brought a new member.
@@ -409,11 +410,14 @@ impl Node {
         let timing = self.cx.timing;
         let timing = if self.peers.is_resting { Timing { slot: timing.rest, ..timing } } else { timing };
         let was_paused = self.awake_clock.observe(now.monotonic, &timing);
-        let span = now.monotonic - self.cx.now.monotonic;
-        (self.cx.now, self.cx.awake) = (now, self.awake_clock.awake());
+        let before = std::mem::replace(&mut self.cx.now, now);
+        self.cx.awake = self.awake_clock.awake();
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);
-            self.with_timekeeper(now, |it, hearing| it.note_pause(hearing, span));
+        }
+        // However patient its peers are, the clocks care about any long stall, and about a suspension.
+        if was_paused || now.since(before) > TOLERANCE.max(timing.slot * 4) {
+            self.with_timekeeper(now, |it, hearing| it.note_pause(hearing, before));
         }
     }
 
@@ -433,7 +437,6 @@ impl Node {
         let sources = self.with_own_set_first(self.with_sound_paths(self.sources()));
         self.skip_ahead(sources.nodes);
         let Some(configuration) = &self.configuration else { return false };
-        let allowed = self.last_allowed_slot(configuration);
         let cx = &mut self.cx;
         let mut moved = Ok(false);
         match &mut self.shard_state {
@@ -461,8 +464,7 @@ impl Node {
             }
             ShardState::Loaded(_, Role::Open(_)) if self.has_diverged => {}
             ShardState::Loaded(copy, Role::Open(open)) => {
-                moved =
-                    self.requests.move_entries(cx, configuration, (open, copy.log_mut()), allowed, has_time);
+                moved = self.requests.move_entries(cx, configuration, (open, copy.log_mut()), has_time);
             }
         }
         moved.unwrap_or_else(|about| {
@@ -473,7 +475,12 @@ impl Node {
 
     /// A slot boundary.
     fn tick(&mut self, now: Now) {
-        self.peers.tick(&self.cx, now, self.timekeeper.reading(now), self.timekeeper.lead_of_slots(now));
+        self.peers.tick(
+            &self.cx,
+            now,
+            self.timekeeper.slots.reading(now),
+            self.timekeeper.lead_of_slots(now),
+        );
         self.measure_paths();
         self.give_up_dispensable();
         self.paths.due = self.paths.due | self.contacts_due();
@@ -488,15 +495,12 @@ impl Node {
         let time = self.keep_time(now);
         self.find_holdup(now);
         if self.cx.is_witness() {
-            if self.report.standing == Standing::Open && !Bug::WitnessNeverAsksTime.is_planted() {
-                self.ask_for_time(now, time > self.timekeeper.limit());
-            }
             return;
         }
         self.is_tending_due = true;
         let may_close = self.report.standing == Standing::Open
             && !self.has_diverged
-            && self.may_close_by(now, time)
+            && self.may_close_slots(now)
             && self.holdups.allow_closing();
 
         let (ShardState::Loaded(LocalCopy::Replica(replica), role), Some(configuration)) =
@@ -517,8 +521,14 @@ impl Node {
                 *asked = report.throttle.max(*asked);
             }
             let first_open = configuration.schedule().slot_at(time);
-            let (logged, clocks) = (replica.log.end().slot, self.timekeeper.stamp(now));
+            let enforces_window =
+                self.cx.config.tuning.enforce_retry_window && configuration.version >= Version::RELEASE_0_6;
+            let clocks = self.timekeeper.stamp(now).map(|it| Clocks { enforces_window, ..it });
+            let logged = replica.log.end().slot;
             let beat = open.last_beat(&self.cx);
+            if logged > Slot(0) && replica.ledger.calendar().is_none() {
+                open.begin_calendar(self.cx.me(), first_open, clocks);
+            }
             if open.close_slots(
                 &mut self.cx,
                 &mut self.requests.sequencer,
@@ -527,7 +537,7 @@ impl Node {
                 logged,
                 clocks,
             ) {
-                self.timekeeper.note_frame();
+                self.timekeeper.dates.note_frame();
             }
             // A witness cannot log another sequencer's commands until it hears that this one has closed their slot.
             if open.last_beat(&self.cx) != beat {

@@ -267,7 +267,7 @@ impl Node {
             durable: log.map_or_else(Point::default, |log| log.durable()),
             ledger_time: self.timekeeper.ledger_time(self.hearing(now)),
             lead_nanos: self.lead_over_wall_clock(now),
-            contradictor: self.timekeeper.contradictor(),
+            contradictor: None,
             skew_nanos: self.worst_skew(now),
             round_trip: self.round_trip(),
             poor_paths: processes(self.peers.with_path(..=Verdict::Poor)),

@@ -74,19 +74,18 @@ impl RequestPath {
         }
     }
 
-    /// Takes the entries of the `open` epoch as far as they can go: from the links, into the log, to their commit. None after
-    /// the slot `allowed` moves. Returns whether time ran out before all were in the log.
+    /// Takes the entries of the `open` epoch as far as they can go: from the links, into the log, to their commit.
+    /// Returns whether time ran out before all were in the log.
     pub fn move_entries(
         &mut self,
         cx: &mut Context,
         configuration: &Configuration,
         (open, log): (&mut OpenEpoch, &mut ShardLog),
-        allowed: Slot,
         has_time: impl FnMut() -> bool,
     ) -> Result<bool, Disagreement> {
         open.deliver(&mut self.sequencer)?;
-        let is_cut_short = open.append(cx, configuration, log, allowed, has_time);
-        open.confirm(cx.me(), &mut self.sequencer, log.durable().slot.min(allowed))?;
+        let is_cut_short = open.append(cx, configuration, log, has_time);
+        open.confirm(cx.me(), &mut self.sequencer, log.durable().slot)?;
         open.confirm_pledges(cx.me(), log);
         open.commit(log, &mut self.sequencer)?;
         Ok(is_cut_short)

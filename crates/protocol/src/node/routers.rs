@@ -80,7 +80,7 @@ impl Node {
         // A router on its own is nobody's member.
         let told =
             datagram.0.heartbeat.as_ref().and_then(|it| it.clocks.steered).filter(|_| !from.0.is_router());
-        told.into_iter().for_each(|time| self.timekeeper.hear_follower(time));
+        told.into_iter().for_each(|time| self.timekeeper.slots.hear_follower(time));
         batches.into_iter().for_each(|(origin, batch)| self.accept(now, origin, batch));
         Ok(())
     }
@@ -191,7 +191,7 @@ impl Node {
         let wants_padding = (self.report.may_be_unreachable && self.misses_member())
             || self.is_unanswered_for(self.cx.timing.hung / 4);
         let padding = if wants_padding { Padding::Wanted } else { Padding::None };
-        let slots = self.timekeeper.time_for_others(self.hearing(now));
+        let slots = self.timekeeper.slots.time_for_others(self.hearing(now));
         let time = Times {
             slots,
             ledger: self.ledger_time().filter(|_| self.report.version >= Version::RELEASE_0_5),

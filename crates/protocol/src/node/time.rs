@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use ledger::Calendar;
 use types::planted::Bug;
-use types::{Configuration, Moment, Slot, UnixTime, Version};
+use types::{Configuration, Moment, Slot, UnixTime};
 
 use super::{Node, Role, ShardState};
 use crate::clock::{Errand, Hearing, Timekeeper, Vote, difference, shifted};
@@ -20,10 +20,8 @@ macro_rules! hearing {
             arbiter: &$node.arbiter_client,
             configuration: $node.configuration.as_ref(),
             is_member: $node.is_member(),
-            committed: $node.report.committed.slot,
             logged: $node.logged_time(),
             calendar: $node.calendar(),
-            has_dated_slots: $node.has_dated_slots(),
         }
     };
 }
@@ -53,13 +51,6 @@ impl Node {
         (last > Slot(0)).then(|| configuration.schedule().time_of(last))
     }
 
-    /// Whether its slots tell the date. A calendar begins at the time of the first slot that has clocks, so that slot still does.
-    pub fn has_dated_slots(&self) -> bool {
-        let ledger = self.shard_state.replica().map(|it| &it.ledger);
-        self.configuration.as_ref().is_none_or(|it| it.version < Version::RELEASE_0_5)
-            || ledger.is_some_and(|it| it.calendar().is_none() && it.applied().slot > Slot(0))
-    }
-
     /// About ledger time, if it is a replica that closes slots.
     pub fn ledger_time(&self) -> Option<UnixTime> {
         self.last_closed_slot().map(|_| self.timekeeper.ledger_time(self.hearing(self.cx.now)))
@@ -72,7 +63,7 @@ impl Node {
 
     /// What its router's questions tell the pacers.
     pub fn time_for_pacers(&self) -> Option<UnixTime> {
-        self.timekeeper.time_for_pacers(self.hearing(self.cx.now))
+        self.timekeeper.slots.time_for_pacers(self.hearing(self.cx.now))
     }
 
     /// Whether it has yet to hear enough of the other shards' clocks to become a member, or to close slots again.
@@ -82,13 +73,13 @@ impl Node {
 
     /// Whether it is a member that has just woken from a long pause.
     pub fn is_resetting_clock(&self) -> bool {
-        self.timekeeper.is_resetting(self.hearing(self.cx.now))
+        self.timekeeper.slots.is_resetting(self.hearing(self.cx.now))
     }
 
     /// Takes the latest readings of other nodes' slot clocks, as the router in this process has heard them.
     pub fn set_other_clocks(&mut self, clocks: impl Iterator<Item = Vote>) {
         let shard = self.cx.shard();
-        self.timekeeper.set_other_clocks(clocks.filter(|vote| vote.shard != shard));
+        self.timekeeper.slots.set_other_clocks(clocks.filter(|vote| vote.shard != shard));
     }
 
     /// Once a slot, and at each heartbeat of a resting witness.
@@ -105,29 +96,12 @@ impl Node {
 
     /// Has ledger time follow the wall clocks as they are now, and no later leap.
     pub fn accept_time(&mut self) {
-        self.timekeeper.accept_time(&self.cx);
+        self.timekeeper.dates.accept(&self.cx);
     }
 
-    /// Whether the clock lets the epoch close slots, or soon will.
-    pub(super) fn is_time_for(&self, now: Now, configuration: &Configuration) -> bool {
-        self.timekeeper.allows(self.hearing(now), self.schedule_time(now))
-            && !self.is_early_for(now, configuration)
-            && !self.timekeeper.doubts_time(self.hearing(now))
-    }
-
-    /// Whether the epoch's first slot is so far ahead that a request would time out before it, as after a restore.
-    /// Only dated slots are waited for. Otherwise the clock jumps there.
-    pub(super) fn is_early_for(&self, now: Now, configuration: &Configuration) -> bool {
-        let wait = configuration.schedule().time_of(configuration.first_slot) - self.schedule_time(now);
-        wait > self.cx.timing.stall && configuration.version < Version::RELEASE_0_5
-    }
-
-    /// The last slot that may be confirmed.
-    pub(super) fn last_allowed_slot(&self, configuration: &Configuration) -> Slot {
-        if Bug::ConfirmBeyondLimit.is_planted() {
-            return Slot::NEVER;
-        }
-        configuration.schedule().slot_at(self.timekeeper.limit())
+    /// Whether it knows the date well enough to close slots.
+    pub(super) fn knows_date(&self, now: Now) -> bool {
+        self.timekeeper.dates.allow_closing(self.hearing(now))
     }
 
     /// Rule 14: answers the slots whose end the clock has passed by the skew bound. Whoever gets such an answer and then
@@ -150,12 +124,12 @@ impl Node {
 
     /// The time by which slots are closed.
     pub fn schedule_time(&self, now: Now) -> UnixTime {
-        self.timekeeper.schedule_time(now)
+        self.timekeeper.slots.schedule_time(now)
     }
 
     /// The earliest slot for a request that arrives now (Rule 14).
     pub(super) fn slot_for_requests(&self, now: Now, configuration: &Configuration) -> Slot {
-        configuration.schedule().slot_at(self.timekeeper.time_for_requests(now, configuration.version))
+        configuration.schedule().slot_at(self.schedule_time(now))
     }
 
     /// When it next closes a slot.
@@ -169,7 +143,7 @@ impl Node {
         let before = self.schedule_time(now) + close_lead;
         self.with_timekeeper(now, Timekeeper::steer);
         self.arbiter_client.set_mark(self.timekeeper.mark(self.hearing(now)), self.is_member());
-        match self.timekeeper.errand().filter(|_| self.is_member()) {
+        match self.timekeeper.slots.errand().filter(|_| self.is_member()) {
             Some(Errand::ReadMark) => self.arbiter_client.read(&mut self.cx, Duration::ZERO),
             // Unlike a read, that waits for the voters' disks.
             Some(Errand::KeepGuess) => self.arbiter_client.prepare(&mut self.cx, Duration::ZERO),
@@ -181,7 +155,8 @@ impl Node {
         {
             let shown = self.slot_for_requests(now, configuration);
             self.requests.sequencer.note_clock(shown);
-            if self.timekeeper.end_listening(&self.cx) && !Bug::TrustArrivalWhileListening.is_planted() {
+            if self.timekeeper.slots.end_listening(&self.cx) && !Bug::TrustArrivalWhileListening.is_planted()
+            {
                 self.requests.sequencer.put_off_waiting(shown);
             }
         }
@@ -192,33 +167,18 @@ impl Node {
         time
     }
 
-    /// Once a slot, for an open replica: whether it may close the slots before `time`.
-    pub(super) fn may_close_by(&mut self, now: Now, time: UnixTime) -> bool {
-        let is_doubted = self.with_timekeeper(now, Timekeeper::note_doubt);
-        let is_allowed = self.timekeeper.allows(self.hearing(now), time);
-        self.ask_for_time(now, is_doubted || !is_allowed);
-        is_allowed && !self.timekeeper.doubts_time(self.hearing(now)) && !self.is_resetting_clock()
-    }
-
-    /// Once a slot, for an open member.
-    pub(super) fn ask_for_time(&mut self, now: Now, is_in_doubt: bool) {
-        if self.timekeeper.needs_voters(self.hearing(now), is_in_doubt) {
+    /// Once a slot, for an open replica: whether the clocks let it close slots.
+    pub(super) fn may_close_slots(&mut self, now: Now) -> bool {
+        self.with_timekeeper(now, |it, hearing| it.dates.note_doubt(hearing));
+        if self.timekeeper.dates.need_voters(self.hearing(now)) {
             self.arbiter_client.read(&mut self.cx, Duration::ZERO);
         }
+        self.knows_date(now) && !self.is_resetting_clock()
     }
 
     /// The last slot that this node has closed, if its epoch is open and it has closed any.
     pub fn last_closed_slot(&self) -> Option<Slot> {
         if let ShardState::Loaded(_, Role::Open(open)) = &self.shard_state { open.closed() } else { None }
-    }
-
-    /// The same for the entries that it has confirmed.
-    pub fn last_confirmed_slot(&self) -> Option<Slot> {
-        if let ShardState::Loaded(_, Role::Open(open)) = &self.shard_state {
-            open.last_confirmed()
-        } else {
-            None
-        }
     }
 
     /// Whether the slot clock has been set back so far, behind slots already closed, that a change of epoch is quicker
@@ -233,13 +193,12 @@ impl Node {
 
     /// How many nanoseconds the farthest slot clock is ahead of this one, among its peers' and the pacers' of other shards.
     pub(super) fn worst_skew(&self, now: Now) -> i64 {
-        let skews = self.timekeeper.skews_of_pacers(now);
+        let skews = self.timekeeper.slots.skews_of_pacers(now);
         skews.chain([self.peers.worst_skew()]).max_by_key(|skew| skew.unsigned_abs()).unwrap_or(0)
     }
 
-    /// How many nanoseconds ledger time is ahead of this node's own wall clock. With dated slots it has come at least as far as the log.
+    /// How many nanoseconds ledger time is ahead of this node's own wall clock.
     pub(super) fn lead_over_wall_clock(&self, now: Now) -> i64 {
-        let logged = self.logged_time().filter(|_| self.has_dated_slots()).unwrap_or_default();
-        difference(self.timekeeper.ledger_time(self.hearing(now)).max(logged).0, now.wall.0)
+        difference(self.timekeeper.ledger_time(self.hearing(now)).0, now.wall.0)
     }
 }

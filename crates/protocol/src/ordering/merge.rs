@@ -84,6 +84,7 @@ impl Merge {
             ran: it.ran.min(told.ran),
             vouched: it.vouched.min(told.vouched),
             is_accepted: it.is_accepted || told.is_accepted,
+            enforces_window: it.enforces_window || told.enforces_window,
         };
     }
 
@@ -159,7 +160,13 @@ mod tests {
     fn an_entry_has_the_earliest_wall_time_of_its_frames_whichever_comes_first() {
         let told = |seconds, is_accepted| {
             let span = std::time::Duration::from_secs(seconds);
-            Clocks { wall: types::UnixTime(0) + span, ran: span, vouched: span, is_accepted }
+            Clocks {
+                wall: types::UnixTime(0) + span,
+                ran: span,
+                vouched: span,
+                is_accepted,
+                enforces_window: is_accepted,
+            }
         };
         for frames in [[told(1, false), told(2, true)], [told(2, true), told(1, false)]] {
             let mut merge = Merge::new(SEQUENCERS.into_iter().collect(), Slot(0), None, true);

@@ -58,8 +58,6 @@ pub struct OpenEpoch {
     merge: Merge,
     /// Entries on their way to this member's disk.
     unconfirmed: VecDeque<Point>,
-    /// The last entry that this member has confirmed in this epoch.
-    last_confirmed: Option<Slot>,
     pending_results: PendingResults,
     agreement: Agreement,
     pledges: Pledges,
@@ -101,7 +99,6 @@ impl OpenEpoch {
                 configuration.version >= Version::RELEASE_0_5,
             ),
             unconfirmed: VecDeque::new(),
-            last_confirmed: None,
             pending_results: PendingResults::default(),
             agreement: Agreement::new(configuration, cx.me()),
             pledges: Pledges::new(configuration, cx.me()),
@@ -268,19 +265,37 @@ impl OpenEpoch {
                 self.links().for_each(|link| link.send(Message::Record(slot, &digests)));
                 self.merge.handle_record(slot, digests);
             }
-            if let Some(clocks) = clocks.filter(|_| self.merge.has_clocks()) {
-                self.links().for_each(|link| link.send(Message::Clocks(slot, clocks)));
-                self.merge.handle_clocks(slot, clocks);
-            }
             has_framed = true;
-            let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
-            self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
-            self.merge.handle_commands(cx.me(), slot, commands).expect("a slot is closed once (Rule 2)");
+            self.send_frame(cx.me(), slot, commands, clocks);
         }
-        self.closed = last;
-        self.merge.handle_closed(cx.me(), last);
-        self.links().for_each(|link| link.close(last));
+        self.close_through(cx.me(), last);
         has_framed
+    }
+
+    /// For a log from before version 17, whose slots told the date. Its calendar begins at the time of the first slot that has clocks.
+    /// So that is the epoch's very first, and the time since is a gap like any other (Rule 5).
+    pub fn begin_calendar(&mut self, me: ReplicaId, open: Slot, clocks: Option<Clocks>) {
+        let first = self.closed.next();
+        if !self.has_closed_any && first.next() < open {
+            self.send_frame(me, first, Vec::new(), clocks);
+            self.close_through(me, first);
+        }
+    }
+
+    fn send_frame(&mut self, me: ReplicaId, slot: Slot, commands: Vec<u8>, clocks: Option<Clocks>) {
+        if let Some(clocks) = clocks.filter(|_| self.merge.has_clocks()) {
+            self.links().for_each(|link| link.send(Message::Clocks(slot, clocks)));
+            self.merge.handle_clocks(slot, clocks);
+        }
+        let named = Slot(slot.0 - u64::from(Bug::ReopenSlot.is_planted()));
+        self.links().for_each(|link| link.send(Message::Commands(named, &commands)));
+        self.merge.handle_commands(me, slot, commands).expect("a slot is closed once (Rule 2)");
+    }
+
+    fn close_through(&mut self, me: ReplicaId, last: Slot) {
+        self.closed = last;
+        self.merge.handle_closed(me, last);
+        self.links().for_each(|link| link.close(last));
     }
 
     /// The last slot that it has closed, if it has closed any.
@@ -291,10 +306,6 @@ impl OpenEpoch {
     /// The number of the last [beat](crate::witness_pace) that it has closed.
     pub fn last_beat(&self, cx: &Context) -> u64 {
         self.closed.0 / u64::from(cx.timing.pace)
-    }
-
-    pub fn last_confirmed(&self) -> Option<Slot> {
-        self.last_confirmed
     }
 
     /// Hands the messages that have arrived to the merge and to the sequencer.
@@ -359,20 +370,17 @@ impl OpenEpoch {
         Ok(())
     }
 
-    /// Appends each slot that all sequencers have closed to the log. Dated slots after `allowed` wait for the wall clocks
-    /// (Rule 5). Returns whether time ran out before the last of the others.
+    /// Appends each slot that all sequencers have closed to the log. Returns whether time ran out before the last.
     pub fn append(
         &mut self,
         cx: &mut Context,
         configuration: &Configuration,
         log: &mut ShardLog,
-        allowed: Slot,
         mut has_time: impl FnMut() -> bool,
     ) -> bool {
         while let Some(next @ (slot, bytes)) = self.merge.next()
             && (!cx.is_witness() || log.tail_fits_replica_with(cx, bytes))
             && log.admits(bytes)
-            && slot <= allowed
         {
             let (body, time) = (self.merge.take(next), configuration.schedule().time_of(slot));
             assert!(slot >= configuration.first_slot, "an epoch logs only its own slots");
@@ -419,7 +427,6 @@ impl OpenEpoch {
                     None => member.confirmed.push_back(point),
                 }
             }
-            self.last_confirmed = Some(point.slot);
         }
         while let Some(ResultsOf { sequencer: whose, slot, digest, .. }) =
             self.pending_results.release(confirmable)

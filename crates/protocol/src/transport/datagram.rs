@@ -7,10 +7,7 @@
 //! On the wire: `version u8 | postcard(Header) | the fields that version 17 added | piece | xxh3 of all that, u64`. Fields have no names here, as every slot has
 //! many headers. So any change of a header or of what the pieces carry takes a new [`Version`], whose number comes first.
 
-use std::time::Duration;
-
 use serde::{Deserialize, Serialize};
-use types::planted::Bug;
 use types::{
     ClusterId, Digest, Epoch, Fingerprint, Incarnation, Malformed, Moment, Place, Point, Reader, ReplicaId,
     ReplicaSet, ShardId, Slot, UnixTime, Version, Versions,
@@ -240,57 +237,11 @@ pub struct Clocks {
     pub steered: Option<UnixTime>,
     /// Its slot clock as the schedule sees it, behind the clock layer.
     pub reading: UnixTime,
-    /// How far its steady time (Rule 5) is behind `steered`, if it is a member. A heartbeat has no space for the time itself.
+    /// Only slots that told the date had a use for this. It keeps its place in the layout, and is neither sent nor read.
     pub steady_lag: Option<u8>,
     /// Over recent frames from this incarnation of the receiver, the least of (arrival by the sender's
     /// monotonic clock minus departure by the receiver's). The two directions add up to the round trip.
     pub lag: Option<(Incarnation, i64)>,
-}
-
-/// How far the monotonic clocks that the sender hears have seen time come (Rule 5).
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct TimeSeen {
-    /// A sender that denies a leap on the voters' word has no count of its own.
-    pub time: Option<UnixTime>,
-    /// Whether the wall clocks are far beyond that.
-    pub denies_leap: bool,
-}
-
-impl Clocks {
-    const STEADY_LAG_UNIT: Duration = Duration::from_millis(100);
-
-    /// The same with this steady time, or one that is a little earlier. One that lags too far to be told is left out.
-    /// So is one that is well ahead of a slot clock that was set back, or a joiner would count the time from that clock.
-    pub(crate) fn with_steady_time(self, steady: Option<UnixTime>) -> Self {
-        let can_be_told = |&(steered, steady): &(UnixTime, UnixTime)| {
-            steady - steered <= Duration::from_secs(1) || Bug::SetBackClockIsToldAsSteady.is_planted()
-        };
-        let lag = self.steered.zip(steady).filter(can_be_told).map(|(steered, steady)| steered - steady);
-        let units = lag.map(|lag| lag.as_nanos().div_ceil(Self::STEADY_LAG_UNIT.as_nanos()));
-        Self { steady_lag: units.and_then(|units| units.try_into().ok()), ..self }
-    }
-
-    pub(crate) fn steady_time(&self) -> Option<UnixTime> {
-        let lag = Self::STEADY_LAG_UNIT * self.steady_lag?.into();
-        Some(UnixTime(self.steered?.0.saturating_sub(lag.as_nanos() as u64)))
-    }
-
-    /// The same with `seen` in place of the slot clock, by which nobody need steer while one of the two closes no slot.
-    ///
-    /// A `steady_lag` without `steered` marks it. The time goes as a `lag` about the `sender` itself, which earlier releases pass over.
-    pub(crate) fn with_time_seen(self, sender: Incarnation, seen: Option<TimeSeen>) -> Self {
-        seen.map_or(self, |TimeSeen { time, denies_leap }| Self {
-            steered: None,
-            steady_lag: Some(denies_leap.into()),
-            lag: Some((sender, time.map_or(-1, |it| it.0.cast_signed()))),
-            ..self
-        })
-    }
-
-    pub(crate) fn time_seen(&self) -> Option<TimeSeen> {
-        let (mark, (_, time)) = self.steady_lag.zip(self.lag).filter(|_| self.steered.is_none())?;
-        Some(TimeSeen { time: time.try_into().ok().map(UnixTime), denies_leap: mark != 0 })
-    }
 }
 
 impl Header {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use protocol::Reply;
 use smallvec::SmallVec;
 use types::planted::Bug;
-use types::{Answer, Kind, Outcome, Request, Results};
+use types::{Outcome, Request, Results};
 
 use crate::parcel::{Bundle, Doubt, Parcel, Verdict};
 
@@ -95,28 +95,6 @@ impl Pending {
         answers.take(self.batch.count as usize).any(|answer| answer.outcome == outcome)
     }
 
-    /// Has a transfer `unavailable` that came before its shard had finished an upgrade. The old rules must call it `invalid`, as
-    /// the old release would. But it was admitted, so under the new ones only an ID after `newest_id_millis` can be that.
-    pub fn excuse_early_transfers(&self, reply: &mut Reply, newest_id_millis: u64) {
-        let Reply::Applied { first, results, .. } = reply else { return };
-        let mut rest = Results::new(*first, results);
-        let may_have_transfer = self.batch.cost >= self.batch.count as usize - 1 + Request::TRANSFER_COST;
-        if may_have_transfer && self.has(rest.clone(), Outcome::INVALID) {
-            let mut excused = Vec::with_capacity(results.len());
-            for (_, request, _) in self.requests() {
-                let is_sound =
-                    request.kind.base() == Kind::TRANSFER && request.id.millis() <= newest_id_millis;
-                match rest.split_off(1) {
-                    (position, &[outcome, ..]) if is_sound && Outcome(outcome) == Outcome::INVALID => {
-                        Answer::undecided(Outcome::UNAVAILABLE).encode_result(position, &mut excused)
-                    }
-                    (_, result) => excused.extend_from_slice(result),
-                }
-            }
-            *results = excused.into();
-        }
-    }
-
     /// If the `reply` says that some requests have moved, gives the others their verdicts and returns those.
     ///
     /// `moved` is no refusal. If they had been framed in an earlier epoch too, they may have been committed before the split.
@@ -158,7 +136,7 @@ impl Pending {
 
 #[cfg(test)]
 mod tests {
-    use types::{AccountId, Position, RequestId, ShardId, Ticket};
+    use types::{AccountId, Answer, Kind, Position, RequestId, ShardId, Ticket};
 
     use super::*;
 
@@ -173,30 +151,6 @@ mod tests {
         filling.cut().unwrap().end(&reply, &mut verdicts);
         verdicts.drain(|verdict, results| reported.extend(verdict.answers(results).map(|it| it.outcome)));
         reported[0]
-    }
-
-    #[test]
-    fn only_a_transfer_with_a_timely_id_is_unavailable_where_the_ledger_says_invalid() {
-        let cases = [
-            (Kind::CREDIT, 5, Outcome::INVALID, Outcome::INVALID),
-            (Kind::TRANSFER, 5, Outcome::INVALID, Outcome::UNAVAILABLE),
-            (Kind::TRANSFER, 6, Outcome::INVALID, Outcome::INVALID),
-            (Kind::TRANSFER, 5, Outcome::ID_CONFLICT, Outcome::ID_CONFLICT),
-        ];
-        let (mut filling, mut results, first) = (Filling::default(), Vec::new(), Position::default());
-        for (ticket, (kind, millis, outcome, _)) in (0..).zip(cases) {
-            let (id, mut bytes) = (RequestId::new(millis, 1), Vec::new());
-            let request = Request { kind, id, account: AccountId(1), amount: 1, payload: &[] };
-            request.encode(&mut bytes);
-            filling.push(Parcel::of(ShardId(0), Ticket(ticket), &request), &bytes);
-            Answer::undecided(outcome).encode_result(first, &mut results);
-        }
-        let (pending, mut verdicts, mut reported) = (filling.cut().unwrap(), Bundle::default(), Vec::new());
-        let mut reply = Reply::Applied { first, results: results.into(), was_framed_before: false };
-        pending.excuse_early_transfers(&mut reply, 5);
-        pending.end(&reply, &mut verdicts);
-        verdicts.drain(|verdict, results| reported.extend(verdict.answers(results).map(|it| it.outcome)));
-        assert_eq!(reported, cases.map(|it| it.3));
     }
 
     #[test]

@@ -27,8 +27,8 @@ use protocol::transport::{SessionPace, batches_for_a_replica};
 use protocol::{AwakeClock, Node, Now, Timing, batch_cost, sequencer_limit};
 use serde::{Deserialize, Serialize};
 use types::{
-    Class, Digest, Epoch, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Requests, Schedule,
-    Settings, ShardId, ShardMap, ShardSet, Ticket, TopSenders, Tuning, UnixTime,
+    Class, Digest, Epoch, Grid, Malformed, Moment, NodeId, NodeSet, Outcome, Request, Schedule, Settings,
+    ShardId, ShardMap, ShardSet, Ticket, TopSenders, Tuning, UnixTime,
 };
 
 use self::batch::Pending;
@@ -127,8 +127,6 @@ struct Context {
     time_for_pacers: Option<UnixTime>,
     /// Whether that replica is no member. Its gateways have then been sent elsewhere, and most have repeated their requests there.
     is_deserted: bool,
-    /// About the latest ID that a ledger takes, as of the last tick. It only chooses between two refusals, so a wrong time is safe.
-    newest_id_millis: u64,
     /// The shards whose routes are active, in the order of their turns.
     active: Vec<ShardId>,
     turns: Turns,
@@ -249,14 +247,10 @@ pub struct Forwarder {
     /// The fewest shards that it has lacked while it started, and since when.
     fewest_lacking: (usize, Moment),
     next_tick: Moment,
-    /// Older IDs are refused here. It stays zero unless the retry window is enforced.
-    oldest_id_millis: u64,
     /// As of the last tick.
     ledger_millis: u64,
     /// What the replica in this process has said since then.
     own_ledger_time: Option<UnixTime>,
-    /// Whether it knows the version in use to be one before 17, under which replicas tell the date only by their slots.
-    has_dated_slots: bool,
 }
 
 impl Forwarder {
@@ -272,7 +266,6 @@ impl Forwarder {
             is_setting_clock: false,
             time_for_pacers: None,
             is_deserted: false,
-            newest_id_millis: 0,
             active: Vec::new(),
             turns: Turns::new(settings.shards, tuning.shards_per_slot),
             round_of_routers: round_of_routers(&config),
@@ -309,10 +302,8 @@ impl Forwarder {
             is_starting: grid.is_entry_point(me),
             fewest_lacking: (usize::MAX, Moment(0)),
             next_tick: now.monotonic,
-            oldest_id_millis: 0,
             ledger_millis: 0,
             own_ledger_time: None,
-            has_dated_slots: false,
             cx,
         };
         forwarder.find_pacer_shards();
@@ -381,17 +372,7 @@ impl Forwarder {
 
     /// Takes encoded requests. Each of their tickets comes back exactly once, from [`poll_verdicts`](Self::poll_verdicts).
     pub fn handle_parcel(&mut self, parcel: Parcel, commands: &[u8]) {
-        let (route, oldest) = (&mut self.routes[parcel.shard.index()], self.oldest_id_millis);
-        let is_too_old = |it: Request| it.id.millis() < oldest && it.takes_id_memory() && !it.kind.is_late();
-        if oldest == 0 || !Requests::new(commands).any(is_too_old) {
-            return route.accept(&mut self.cx, parcel, commands);
-        }
-        for (one, request, bytes) in parcel.unpack(commands) {
-            match is_too_old(request) {
-                true => self.cx.refuse(one, Outcome::TOO_OLD),
-                false => route.accept(&mut self.cx, one, bytes),
-            }
-        }
+        self.routes[parcel.shard.index()].accept(&mut self.cx, parcel, commands);
     }
 
     /// Takes one request, as a parcel by itself.
@@ -441,11 +422,9 @@ impl Forwarder {
             let told = || {
                 self.pacer_shards.iter().filter_map(|it| self.routes[it.index()].ledger_time(&self.cx)).min()
             };
-            let date = self.own_ledger_time.or_else(told).or(time.filter(|_| self.has_dated_slots));
+            let date = self.own_ledger_time.or_else(told);
             self.own_ledger_time = None;
-            self.note_ledger_time(date);
-            self.cx.newest_id_millis =
-                self.ledger_millis.max(now.wall.millis()) + types::RequestId::MOST_MILLIS_AHEAD;
+            self.ledger_millis = date.unwrap_or_default().millis();
         }
         let mut active = std::mem::take(&mut self.cx.active);
         for shard in active.iter().filter(|&&shard| is_tick || self.stirred.contains(shard)) {
@@ -518,15 +497,6 @@ impl Forwarder {
         if index + 1 == self.routes.len() {
             let ForwarderConfig { settings, tuning, .. } = &self.cx.config;
             self.cx.timing = Timing::new(settings, tuning).at(std::mem::take(&mut self.round_trip));
-        }
-    }
-
-    /// A shard forgets IDs only when its memory is full (Rule 12). Enforcing the window makes a quiet cluster, such as
-    /// one for development, refuse the same IDs as a busy one. The refusal has no effect, so a wrong time here is safe.
-    fn note_ledger_time(&mut self, time: Option<UnixTime>) {
-        self.ledger_millis = time.unwrap_or_default().millis();
-        if let Some(time) = time.filter(|_| self.cx.config.tuning.enforce_retry_window) {
-            self.oldest_id_millis = time.millis().saturating_sub(self.cx.config.settings.retry_window_millis);
         }
     }
 
@@ -605,11 +575,6 @@ impl Forwarder {
     /// Hands over every verdict that is ready, with its results.
     pub fn poll_verdicts(&mut self, sink: impl FnMut(Verdict, &[u8])) {
         self.cx.verdicts.drain(sink);
-    }
-
-    /// Takes up news of the version in use.
-    pub fn learn_version(&mut self, version: types::Version) {
-        self.has_dated_slots = version < types::Version::RELEASE_0_5;
     }
 
     /// Whether it can get requests decided for some shard.

@@ -429,9 +429,8 @@ impl Route {
         }
     }
 
-    pub fn handle_reply(&mut self, cx: &mut Context, from: ReplicaId, attempt: u64, mut reply: Reply) {
+    pub fn handle_reply(&mut self, cx: &mut Context, from: ReplicaId, attempt: u64, reply: Reply) {
         let Some(mut pending) = self.target(from).and_then(|target| target.take(attempt)) else { return };
-        pending.excuse_early_transfers(&mut reply, cx.newest_id_millis);
         match reply {
             // This replica has left the shard or cannot serve it, but another may. Its heartbeats say whether it is
             // still so, as a reply may be older than they are.

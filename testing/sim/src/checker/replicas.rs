@@ -27,8 +27,6 @@ pub struct Replicas {
     states: BTreeMap<Slot, Digest>,
     cuts: BTreeMap<Epoch, Slot>,
     largest_checkpoint: DiskUse,
-    /// Whether every entry so far was a leap behind the true time, and most voters' clocks were at the first.
-    pub has_old_time: Option<bool>,
 }
 
 impl Replicas {

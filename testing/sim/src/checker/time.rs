@@ -84,17 +84,12 @@ pub struct LedgerTime {
     granted: i64,
     /// Until when an operator's word may reach the log.
     accepted_until: Duration,
-    /// The greatest lead of a slot that told the date.
-    dated_lead: i64,
     /// The greatest lead and lag of the wall time in any entry.
     wall_error: (i64, i64),
     /// The greatest lead that two machines have vouched for.
     vouched: i64,
-    /// The greatest error that the clock layer has added to a slot clock.
-    injected: i64,
-
     has_bad_monotonic_clock: bool,
-    /// The lead of the latest ledger time, without the clock layer's error.
+    /// The lead of the latest ledger time.
     lead: i64,
     greatest_lead: i64,
     greatest_lag: i64,
@@ -153,25 +148,18 @@ impl LedgerTime {
         // A monotonic clock that runs fast counts the wait as fast.
         let waited =
             self.time_wrong(now).mul_f64(if self.has_bad_monotonic_clock { FASTEST_CLOCK } else { 1.0 });
-        let most = self.granted.max(self.dated_lead) + (MAX_LEAD + 2 * waited).as_nanos() as i64;
+        let most = self.granted + (MAX_LEAD + 2 * waited).as_nanos() as i64;
         demand!(
             lead <= most,
             LedgerTime,
             "{who:?} is {lead} ns ahead, but clocks were wrong for only {waited:?}"
         );
-        self.note_lead(who, lead, 0)
+        self.note_lead(who, lead)
     }
 
-    /// Takes the time of a dated slot that has just been closed, by a clock to which the layer added `injected`.
-    pub fn note_slot(&mut self, now: Duration, who: NodeId, time: UnixTime, injected: i64) -> Step {
-        self.dated_lead = self.dated_lead.max(lead(time, now));
-        self.note_lead(who, lead(time, now), injected)
-    }
-
-    fn note_lead(&mut self, who: NodeId, lead: i64, injected: i64) -> Step {
-        (self.lead, self.error) = (lead - injected, self.error.max(lead.unsigned_abs()));
-        self.injected = self.injected.max(injected);
-        let most = self.vouched + self.injected + SLACK_NANOS;
+    fn note_lead(&mut self, who: NodeId, lead: i64) -> Step {
+        (self.lead, self.error) = (lead, self.error.max(lead.unsigned_abs()));
+        let most = self.vouched + SLACK_NANOS;
         (self.greatest_lead, self.greatest_lag) =
             (self.greatest_lead.max(lead), self.greatest_lag.max(-lead));
         let is_steered = lead <= most || self.has_bad_monotonic_clock;
@@ -221,11 +209,6 @@ impl LedgerTime {
     /// How far ledger time has been behind.
     pub fn greatest_lag(&self) -> Duration {
         Duration::from_nanos(self.greatest_lag as u64)
-    }
-
-    /// The greatest lead of any dated slot, in nanoseconds, if right clocks would not have allowed it. Otherwise zero.
-    pub fn lead_beyond_limit(&self) -> i64 {
-        if self.dated_lead > MAX_LEAD.as_nanos() as i64 + SLACK_NANOS { self.dated_lead } else { 0 }
     }
 
     /// How far ledger time may have been from the true time. The last slot closed is up to two behind the clock.

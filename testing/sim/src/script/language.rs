@@ -164,6 +164,13 @@ pub enum ProcessEvent {
         #[arg(long, requires = "suspend")]
         knowingly: bool,
     },
+    /// Stops the process until `resume`, in the middle of the next iteration that closes a slot.
+    PauseAtWork {
+        node: String,
+        /// It has already made its datagrams, so they carry the clocks from before the pause.
+        #[arg(long)]
+        sending: bool,
+    },
     /// Ends a pause.
     Resume { nodes: Vec<String> },
     /// The node loses its core again and again, for up to this long each time.

@@ -226,6 +226,7 @@ impl<'a> Player<'a> {
             Move { node }
             | SkewClock { node, .. }
             | Starve { node, .. }
+            | PauseAtWork { node, .. }
             | StallAtEpochs { node, .. }
             | SlowLedger { node, .. }
             | BreakLedger { node }
@@ -257,6 +258,7 @@ impl<'a> Player<'a> {
                 Pause { span, suspend: false, .. } => self.world.pause(node, **span),
                 Pause { span, knowingly: true, .. } => self.world.put_to_sleep(node, **span),
                 Pause { span, suspend: true, .. } => self.world.suspend(node, **span),
+                PauseAtWork { sending, .. } => self.world.pause_at_work(node, *sending),
                 Resume { .. } => self.world.pause(node, Duration::ZERO),
                 Starve { longest, .. } => self.world.starve(node, Some(**longest)),
                 StallAtEpochs { span, .. } => self.world.stall_at_epochs(node, **span),

@@ -59,26 +59,17 @@ impl World {
         (self.parameters.spares.machine_of(process).0.into(), Some((process, incarnation)))
     }
 
-    /// Checks the slots that the process has closed and confirmed in this iteration.
-    pub(super) fn check_slots(&mut self, pid: Pid, clocks: Now) -> Step {
+    /// Checks the slots that the process has closed in this iteration.
+    pub(super) fn check_slots(&mut self, pid: Pid) -> Step {
         let Process { core, parts, .. } = self.hosts[pid.node].process.as_mut().expect("it is its turn");
         for core in core.members() {
             let (part, node) = (parts.entry(core.member()).or_default(), pid.node);
             self.checker.time.note_heard(&part.heard);
             let Some(configuration) = core.configuration() else { continue };
             let schedule = configuration.schedule();
-            let (closed, confirmed) = (core.last_closed_slot(), core.last_confirmed_slot());
-            let (shard, is_dated) = (core.shard(), core.has_dated_slots());
-            if let Some(slot) = confirmed.filter(|_| is_dated && confirmed != part.confirmed) {
-                part.heard
-                    .demand_allowed(|| format!("{node:?} confirmed slot {slot}"), schedule.time_of(slot))?;
-            }
+            let (shard, closed) = (core.shard(), core.last_closed_slot());
             if let Some(slot) = closed.filter(|_| closed != part.closed) {
-                let time = if is_dated {
-                    schedule.time_of(slot)
-                } else {
-                    core.wall_time().unwrap_or(UnixTime(u64::MAX))
-                };
+                let time = core.wall_time().unwrap_or(UnixTime(u64::MAX));
                 part.heard.demand_allowed(|| format!("{node:?} closed slot {slot}"), time)?;
                 let first = part.closed.map_or(configuration.first_slot, Slot::next).min(slot);
                 self.checker.time.note_closed(
@@ -86,9 +77,6 @@ impl World {
                     shard,
                     schedule.time_of(first)..=schedule.time_of(slot),
                 );
-                if is_dated {
-                    self.checker.time.note_slot(self.now, node, time, clocks.slot_clock_error)?;
-                }
                 if lead(time, self.now) > JUMP_NANOS {
                     self.tally.reach(Probe::LedgerTimeJumped);
                 }
@@ -96,7 +84,7 @@ impl World {
             if let Some(calendar) = core.ledger().and_then(|it| it.calendar()).filter(|_| !core.is_mute()) {
                 self.checker.time.note_calendar(self.now, node, shard, calendar)?;
             }
-            (part.closed, part.confirmed) = (closed, confirmed);
+            part.closed = closed;
         }
         Ok(())
     }
@@ -105,17 +93,12 @@ impl World {
     pub(super) fn note_wall_clocks(&mut self) {
         let of_host =
             |it| (self.parameters.spares.machine_of(it).0.into(), self.hosts[it].clock.wall(self.now));
-        let of_voters = self
-            .parameters
-            .voter_ids()
-            .map(|it| self.voters_clocks(it))
-            .map(|(machine, _, wall)| (machine, wall));
+        let of_voters = self.parameters.voter_ids().map(|it| self.voters_clocks(it));
         let walls: Vec<_> = self.machines().iter().map(of_host).chain(of_voters).collect();
         self.checker.time.note_walls(self.now, walls.into_iter());
     }
 
-    /// Tells the checker if a fault is in force that can part the shards' clocks (Rule 14). A wrong wall clock is none, unless
-    /// the run began with slots that tell the date.
+    /// Tells the checker if a fault is in force that can part the shards' clocks (Rule 14). A wrong wall clock is none.
     pub(super) fn note_faults_that_part_clocks(&mut self) {
         self.note_wall_clocks();
         let is_stopped = |host: &Host| match &host.process {
@@ -123,11 +106,7 @@ impl World {
             None => host.lives > 0,
         };
         let mut hosts = self.machines().iter().map(|node| &self.hosts[node]);
-        if (self.is_upgraded && self.arbiter.voters.iter().any(|voter| voter.clock.is_wall_wrong()))
-            || hosts.any(|host| {
-                host.has_bad_clock(self.is_upgraded) || host.has_bad_network() || is_stopped(host)
-            })
-        {
+        if hosts.any(|host| host.has_bad_clock() || host.has_bad_network() || is_stopped(host)) {
             self.checker.slot_clocks.note_fault(self.now, Duration::ZERO);
         }
     }

@@ -286,13 +286,10 @@ impl World {
         }
     }
 
-    /// If two wrong clocks have carried dated slots ahead, Rule 5 stops the cluster until the clocks have got there. So
-    /// they are all set to it, as an operator who cannot wait would do.
     fn set_wall_clocks_right(&mut self) {
-        let step = self.checker.time.lead_beyond_limit();
         let of_voters = self.arbiter.voters.iter_mut().map(|voter| &mut voter.clock);
         let clocks = self.hosts.iter_mut().map(|host| &mut host.clock).chain(of_voters);
-        clocks.for_each(|clock| clock.wall_step = step);
+        clocks.for_each(|clock| clock.wall_step = 0);
     }
 
     fn end_fault(&mut self, fault: Fault, node: NodeId) {

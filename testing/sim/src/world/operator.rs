@@ -18,27 +18,13 @@ impl World {
             return;
         }
         self.give_up_lost_folders();
-        // While slots tell the date, whoever has set all clocks ahead to a ledger time that had leapt also confirms that to the shards
-        // which had not. So the runbook says, and for a shard that first started with old clocks too. A calendar gets no such help.
-        let has_leapt = self.checker.time.lead_beyond_limit() > 0;
-        for shard in self.shards().iter() {
-            if has_leapt || self.checker.began_with_old_clocks(shard) {
-                self.tell_members(|it| it.member().shard == shard && it.has_dated_slots());
-            }
-        }
     }
 
     /// The operator runs `recover accept-time` (Rule 5).
     pub fn confirm_time(&mut self) {
         self.checker.time.note_acceptance(self.now);
-        self.tell_members(|_| true);
-    }
-
-    fn tell_members(&mut self, is_told: impl Fn(&Node) -> bool) {
         for process in self.hosts.iter_mut().flat_map(|host| &mut host.process) {
-            for member in
-                process.core.members().filter(|it| is_told(it)).map(Node::member).collect::<Vec<_>>()
-            {
+            for member in process.core.members().map(Node::member).collect::<Vec<_>>() {
                 process.core.member_mut(member).into_iter().for_each(Node::accept_time);
             }
         }

@@ -11,7 +11,7 @@ use rand::seq::IndexedRandom;
 use register::{
     Chain, ChainState, DiskId, Life, Peer, Record, Reply, Request, Seat, Steward, Voter, VoterId,
 };
-use types::{Configuration, Incarnation, MachineTime, Moment, Steadiness, UnixTime, VoterClock};
+use types::{Configuration, Incarnation, MachineTime, Steadiness, UnixTime};
 
 use super::arbiter::Asker;
 use super::streams::{Stream, Streams};
@@ -57,7 +57,6 @@ pub struct VoterHost {
 
 struct VoterProcess {
     voter: Voter,
-    clock: VoterClock,
     steadiness: Steadiness,
     steward: Steward,
     /// The changes that have yet to be synced, oldest first, each with the number of its write.
@@ -184,14 +183,13 @@ impl World {
             return;
         }
         self.say(Trace::Events, format_args!("{id}: STARTS"));
-        let ((_, monotonic, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
+        let ((_, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
         let (parameters, host) = (&self.parameters, &mut self.arbiter.voters[usize::from(id.0)]);
         let life =
             Life { incarnation: Incarnation(self.streams.of(machine_of(id)).random()), disk: host.disk.id };
         let seat = Seat { peer: Peer { id, address: String::new() }, life };
         host.process = Some(VoterProcess {
             voter: Voter::new(seat.clone(), host.disk.chains.values().cloned()),
-            clock: VoterClock::start(life.incarnation, monotonic, wall),
             steadiness: Steadiness::new(clock.monotonic(self.now), clock.slept(self.now), wall),
             steward: Steward::new(
                 seat,
@@ -269,7 +267,7 @@ impl World {
 
     pub(super) fn run_voter(&mut self, id: VoterId, life: Incarnation, event: VoterEvent) -> Step {
         let (now, shards) = (self.now, self.parameters.most_shards());
-        let ((machine, monotonic, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
+        let ((machine, wall), clock) = (self.voters_clocks(id), *self.voters_clock(id));
         let host = &mut self.arbiter.voters[usize::from(id.0)];
         let is_its_life = |it: &&mut VoterProcess| it.voter.seat().life.incarnation == life;
         let Some(process) = host.process.as_mut().filter(is_its_life) else { return Ok(()) };
@@ -280,7 +278,7 @@ impl World {
         process.steadiness.observe(clock.monotonic(now), clock.slept(now), wall);
         match event {
             VoterEvent::Request(asker, request) => {
-                let told = process.clock.tell(machine, monotonic, wall);
+                let told = MachineTime::fresh(machine, wall);
                 let reply = process
                     .voter
                     .handle(&request, MachineTime { steady_for: process.steadiness.steady_for(), ..told });
@@ -322,25 +320,18 @@ impl World {
         requests.into_iter().try_for_each(|(to, request)| self.ask_voter(Asker::Steward(id), to.id, request))
     }
 
-    /// The time that most voters' wall clocks have not passed.
-    pub(super) fn median_of_voters_clocks(&self) -> UnixTime {
-        let mut walls: Vec<_> = self.parameters.voter_ids().map(|id| self.voters_clocks(id).2).collect();
-        walls.sort_unstable();
-        walls[walls.len() / 2]
-    }
-
     /// The clocks of the voter's machine.
     fn voters_clock(&self, id: VoterId) -> &Clock {
         let beside = self.parameters.voters[usize::from(id.0)];
         beside.map_or(&self.arbiter.voters[usize::from(id.0)].clock, |host| &self.hosts[host].clock)
     }
 
-    /// That machine, the time since it booted, and its wall clock.
-    pub(super) fn voters_clocks(&self, id: VoterId) -> (u32, Moment, UnixTime) {
+    /// That machine, and its wall clock.
+    pub(super) fn voters_clocks(&self, id: VoterId) -> (u32, UnixTime) {
         let (beside, clock) = (self.parameters.voters[usize::from(id.0)], self.voters_clock(id));
         let machine = beside
             .map_or(u32::MAX - u32::from(id.0), |host| self.parameters.spares.machine_of(host).0.into());
-        (machine, clock.monotonic(self.now) + clock.slept(self.now), clock.wall(self.now))
+        (machine, clock.wall(self.now))
     }
 
     pub(super) fn describe_voters(&self) -> String {

@@ -9,12 +9,14 @@ use config::{Cluster, VoterConfig};
 use register::{Chain, Record, VoterId};
 use types::{Version, VersionState, Versions, tagged};
 
-use super::{Contents, FILES, Log, decode, read, version_in};
+use super::reading::read_from_disk;
+use super::{Contents, FILES, Log, decode, version_in};
 use crate::{ArbiterError, ClusterRecord};
 
 /// The version in use by the log in `folder`, if that has the cluster's record.
 pub fn stored_version(folder: &Path) -> Result<Option<Version>, ArbiterError> {
-    let read = |name| read(&folder.join(name)).map_err(|error| ArbiterError::Disk(folder.into(), error));
+    let read =
+        |name| read_from_disk(&folder.join(name)).map_err(|error| ArbiterError::Disk(folder.into(), error));
     Ok(match decode([&read(FILES[0])?, &read(FILES[1])?]) {
         Contents::Intact { snapshot, .. } => version_in(&snapshot.states),
         _ => None,

@@ -5,19 +5,21 @@
 
 mod frames;
 mod migration;
+mod reading;
 mod receipt;
 #[cfg(test)]
 mod tests;
 
 use std::collections::BTreeMap;
 use std::fs::{self, File, TryLockError};
-use std::io::{self, ErrorKind};
+use std::io;
 use std::os::unix::fs::{FileExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 
 pub use frames::{Contents, FORMAT, Snapshot, decode, encode};
 pub use migration::{migrate, stored_version};
 use receipt::Receipts;
+pub(crate) use receipt::{boot_id, decode_half, encode_half};
 use register::{Chain, ChainState, DiskId, Life, VoterId, forebears};
 use types::{ClusterId, Digest, Incarnation, Version, Versions, tagged};
 
@@ -71,7 +73,8 @@ impl Log {
     ) -> Result<Self, ArbiterError> {
         let failed = |error| ArbiterError::Disk(folder.into(), error);
         let (lock, paths) = (Lock::take(folder)?, FILES.map(|name| folder.join(name)));
-        let bytes = [read(&paths[0]).map_err(failed)?, read(&paths[1]).map_err(failed)?];
+        let files = reading::read_both(&paths, reading::read_from_disk).map_err(failed)?;
+        let (has_bad_sector, bytes) = (files.contains(&None), files.map(Option::unwrap_or_default));
         let (file, turn, disk, states) = match decode([&bytes[0], &bytes[1]]) {
             Contents::Intact { snapshot, .. } if snapshot.cluster != cluster => {
                 return Err(ArbiterError::OtherCluster(folder.into(), snapshot.cluster));
@@ -85,7 +88,7 @@ impl Log {
                 (file, turn, snapshot.disk, snapshot.states)
             }
             _ => {
-                if bytes.iter().flatten().any(|&byte| byte != 0) {
+                if has_bad_sector || bytes.iter().flatten().any(|&byte| byte != 0) {
                     set_aside(folder, &paths).map_err(failed)?;
                 }
                 (1, 0, DiskId(rand::random()), Vec::new())
@@ -135,6 +138,10 @@ impl Log {
         &self.lives[..self.lives.len() - 1]
     }
 
+    pub fn clock_note(&self) -> io::Result<File> {
+        self.receipts.clock_note()
+    }
+
     pub fn states(&self) -> impl Iterator<Item = &ChainState> {
         self.states.values()
     }
@@ -182,13 +189,6 @@ fn version_in(states: &[ChainState]) -> Option<Version> {
 /// Adds `state` to a digest that lacks it, or takes it out of one that has it.
 fn toggled(digest: Digest, state: &ChainState) -> Digest {
     Digest(digest.0 ^ Digest::default().then(&tagged::encode(state)).0)
-}
-
-fn read(path: &Path) -> io::Result<Vec<u8>> {
-    match fs::read(path) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        read => read,
-    }
 }
 
 fn set_aside(folder: &Path, paths: &[PathBuf]) -> io::Result<()> {

@@ -14,6 +14,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use rustix::fs::{Mode, OFlags};
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use types::{Digest, Incarnation, UnixTime, tagged};
 
@@ -66,6 +67,11 @@ impl Receipts {
         })
     }
 
+    /// A file beside the receipts, for what the voter knows of its clock. Like them it is removed once nobody writes it.
+    pub fn clock_note(&self) -> io::Result<File> {
+        open_own(&self.stamp_path.with_extension("clock"), OFlags::CREATE)
+    }
+
     /// Uses up the last receipt. Returns the lives of which a log with this `digest` has forgotten nothing.
     pub fn redeem(&self, digest: Digest) -> Vec<Incarnation> {
         let receipt = self.take().ok().flatten();
@@ -80,9 +86,9 @@ impl Receipts {
         fs::remove_file(&self.stamp_path)?;
         let mut text = Vec::new();
         open_own(&self.text_path, OFlags::empty())?.read_to_end(&mut text)?;
-        let (boot, inode, now) = (fs::read_to_string(BOOT_ID)?, inode_of(&stamp)?, wall_clock());
+        let (boot, inode, now) = (boot_id()?, inode_of(&stamp)?, wall_clock());
         let is_in_memory = rustix::fs::fstatfs(&stamp)?.f_type == TMPFS_MAGIC;
-        Ok(text.chunks(HALF_BYTES).filter_map(Receipt::decode).find(|it| {
+        Ok(text.chunks(HALF_BYTES).filter_map(decode_half::<Receipt>).find(|it| {
             let is_fresh = now.0.abs_diff(it.made_at.0) < RECEIPT_LIFETIME.as_nanos() as u64;
             is_valid && is_in_memory && is_fresh && it.boot == boot && it.inode == inode
         }))
@@ -107,7 +113,7 @@ impl Receipts {
         let stamp = tempfile::Builder::new().prefix(PREFIX).tempfile_in(MEMORY)?;
         stamp.as_file().set_len(VALID_LENGTH)?;
         let receipt = Receipt {
-            boot: fs::read_to_string(BOOT_ID)?,
+            boot: boot_id()?,
             inode: inode_of(stamp.as_file())?,
             made_at: wall_clock(),
             digests: digests.into(),
@@ -117,22 +123,24 @@ impl Receipts {
         if text.metadata()?.len() < 2 * HALF_BYTES as u64 {
             text.write_all_at(&vec![0; 2 * HALF_BYTES], 0)?;
         }
-        text.write_all_at(&receipt.encode()?, self.half * HALF_BYTES as u64)?;
+        text.write_all_at(&encode_half(&receipt)?, self.half * HALF_BYTES as u64)?;
         Ok(stamp.persist(&self.stamp_path)?)
     }
 }
 
-impl Receipt {
-    pub fn encode(&self) -> io::Result<Vec<u8>> {
-        let bytes = tagged::encode(self);
-        let half = [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat();
-        if half.len() <= HALF_BYTES { Ok(half) } else { Err(io::Error::other("it names too many lives")) }
-    }
+pub(crate) fn encode_half(value: &impl Serialize) -> io::Result<Vec<u8>> {
+    let bytes = tagged::encode(value);
+    let half = [&(bytes.len() as u32).to_le_bytes()[..], &bytes].concat();
+    if half.len() <= HALF_BYTES { Ok(half) } else { Err(io::Error::other("it names too many lives")) }
+}
 
-    pub fn decode(half: &[u8]) -> Option<Self> {
-        let (length, rest) = half.split_first_chunk()?;
-        tagged::decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()
-    }
+pub(crate) fn decode_half<T: DeserializeOwned>(half: &[u8]) -> Option<T> {
+    let (length, rest) = half.split_first_chunk()?;
+    tagged::decode(rest.get(..u32::from_le_bytes(*length) as usize)?).ok()
+}
+
+pub(crate) fn boot_id() -> io::Result<String> {
+    fs::read_to_string(BOOT_ID)
 }
 
 /// Any user may make files there.

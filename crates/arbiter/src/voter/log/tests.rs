@@ -150,9 +150,9 @@ fn a_receipt_that_is_old_or_from_another_boot_makes_no_heir() {
     let is_heir = |change: fn(&mut Receipt)| {
         let (folder, ..) = written();
         let path = open(&folder).receipts.text_path;
-        let mut receipt = Receipt::decode(&fs::read(&path).unwrap()[HALF_BYTES..]).unwrap();
+        let mut receipt = decode_half::<Receipt>(&fs::read(&path).unwrap()[HALF_BYTES..]).unwrap();
         change(&mut receipt);
-        fs::write(path, receipt.encode().unwrap()).unwrap();
+        fs::write(path, encode_half(&receipt).unwrap()).unwrap();
         !open(&folder).forebears().is_empty()
     };
     assert!(is_heir(|_| {}));

@@ -187,6 +187,22 @@ fn running_at(wall_millis: u64) -> Option<Clocks> {
 }
 
 #[test]
+fn an_entry_that_enforces_the_window_refuses_every_older_id_whether_or_not_it_is_known() {
+    let mut shard = Shard::new(Settings::default());
+    shard.open(ACCOUNT, 10, 0, &[]);
+    let (known, unknown) = (shard.new_id(), shard.new_id());
+    shard.send(Kind::AUTHORIZE, ACCOUNT, known, 1);
+    let mut send_both = |later, enforces_window| {
+        shard.now_millis += later;
+        shard.clocks =
+            Some(Clocks { enforces_window, ..Clocks::accepted(UnixTime(shard.now_millis * 1_000_000)) });
+        [known, unknown].map(|id| shard.send(Kind::AUTHORIZE, ACCOUNT, id, 1).0)
+    };
+    assert_eq!(send_both(Settings::default().retry_window_millis + 1_000, true), [Outcome::TOO_OLD; 2]);
+    assert_eq!(send_both(1, false), [Outcome::OK; 2]);
+}
+
+#[test]
 fn the_calendar_begins_at_the_time_of_its_first_slot_and_no_image_has_it_before() {
     let mut shard = Shard { rules: RulesVersion::CHECKED, ..Shard::new(Settings::default()) };
     shard.open(ACCOUNT, 10, 0, &[]);

@@ -316,6 +316,7 @@ impl World {
             ran: since(self.running_since),
             vouched: since(self.steady_since),
             is_accepted: self.phase.what == What::Accept && self.logged != 0,
+            enforces_window: false,
         };
         let before = self.shard.ledger.calendar().map_or(UnixTime(0), |it| it.time);
         self.logged = self.slot;

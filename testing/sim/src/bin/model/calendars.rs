@@ -116,7 +116,7 @@ impl State {
         };
         let WallTime { time: wall, vouched, .. } =
             WallTime::by_machine(&[0, 1, 2].map(word)).expect("three are heard");
-        let clocks = Clocks { wall, ran: self.ran, vouched, is_accepted: false };
+        let clocks = Clocks { wall, ran: self.ran, vouched, is_accepted: false, enforces_window: false };
         self.calendar = after(Some(self.calendar.0), self.slot_time, clocks);
     }
 

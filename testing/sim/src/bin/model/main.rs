@@ -12,7 +12,7 @@
 //! member applies speculatively, and an entry counts as answered with its last confirmation. To wait for the commit
 //! is only to do less.
 //!
-//! Ten models stand apart: [`results`] for Rule 4, [`calendars`] and [`leaps`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`] and [`cold_starts`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
+//! Ten models stand apart: [`results`] for Rule 4, [`calendars`] for Rule 5, [`splits`] for Rules 23 and 24, [`upgrades`] for Rules U1 to U4, [`attempts`] for Rule 13, [`skew`], [`cold_starts`] and [`eras`] for Rule 14, [`witnesses`] for Rules 16 to 19, and [`changes`] for
 //! Rule 20 while the cluster changes. Where two of them have too many states, they are only [`walk`]ed through.
 
 mod attempts;
@@ -20,7 +20,6 @@ mod bounds;
 mod calendars;
 mod changes;
 mod cold_starts;
-mod leaps;
 mod model;
 mod operator;
 mod promises;
@@ -136,7 +135,6 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
         checks.extend(searches!(cold_starts::ColdStarts::SUITE, identity));
         checks.extend(searches!(calendars::Calendars::SUITE, identity));
-        checks.extend(searches!(leaps::Leaps::SUITE, identity));
         checks.extend(searches!(results::Results::SUITE, identity));
         checks.extend(searches!(voters::SUITE, identity));
         checks.extend(searches!(voters::seats::Seats::SUITE, identity));
