@@ -20,6 +20,7 @@ mod bounds;
 mod calendars;
 mod changes;
 mod cold_starts;
+mod eras;
 mod model;
 mod operator;
 mod promises;
@@ -134,6 +135,7 @@ fn checks(args: &Args, threads: usize) -> Vec<Check> {
         let bounds = SUITE.map(|it| it.parse::<Bounds>().expect("the suite is well written"));
         checks.extend(searches!(Attempts::SUITE, identity).chain(searches!(Skew::SUITE, identity)));
         checks.extend(searches!(cold_starts::ColdStarts::SUITE, identity));
+        checks.extend(searches!(eras::Eras::SUITE, identity));
         checks.extend(searches!(calendars::Calendars::SUITE, identity));
         checks.extend(searches!(results::Results::SUITE, identity));
         checks.extend(searches!(voters::SUITE, identity));
