@@ -10,4 +10,4 @@ Severity: a stop. Status: fixed. Date: 2027-01-10.
 
 **Fix.** A base keeps its parts and repeats only the write that failed. An earlier run's attempts are swept at once. Expiry writes nothing and runs by itself, and a new run takes the room of the old run's file if there is no other.
 
-**Test.** `backup/follower_fills_its_disk_with_abandoned_bases.py`.
+**Test.** `backup/follower_fills_its_disk_with_abandoned_bases.py` and `backup/follower_cannot_start_on_a_full_disk.py`.

@@ -8,6 +8,7 @@ Severity: a stop. Status: fixed. Date: 2027-01-10.
 
 **Cause.** A writer knew its folder only by device and inode, so as never to write into a bare mount point.
 
-**Fix.** When those change, the follower looks for its own header at the path, and goes on if that is there. We did not have it end instead, since a follower that starts on a bare mount point begins a new backup.
+**Fix.** When those change, the follower waits until the path has a backup again, and goes on if that has this run's own file. For any other backup it ends, and its unit restarts it.
+Our first fix went by the header. But a follower that starts on a bare mount point begins a backup with the same header, and would have mixed its files into the true one after a late mount.
 
-**Test.** `backup/follower_stays_stuck_after_its_disk_is_mounted_again.py`. It changes the inode, since a device number depends on the machine's other mounts.
+**Test.** `backup/follower_stays_stuck_after_its_disk_is_mounted_again.py`. It changes the inode, since a device number depends on the machine's other mounts. `backup/follower_mixes_two_backups_after_a_late_mount.py` shows the late mount.

@@ -96,6 +96,9 @@ pub enum BackupError {
     /// A follower has started later than this one.
     #[error("another follower has taken over {0}; give each follower a place of its own")]
     Replaced(String),
+    /// The follower's path leads to another backup than the one that it has been writing.
+    #[error("another folder has been moved or mounted to {0}; start the follower again to go on in that one")]
+    Exchanged(String),
     /// The archive could not be filled.
     #[error(transparent)]
     Archive(#[from] archive::ArchiveError),

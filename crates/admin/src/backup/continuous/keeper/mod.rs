@@ -40,6 +40,8 @@ pub struct Keeper {
     header: Header,
     slot_length: Duration,
     pub run: u32,
+    /// The contents of the run's file.
+    token: Bytes,
     ids: AtomicU32,
     catalog: Mutex<Catalog>,
     /// The volumes in which a read has failed, until they are checked.
@@ -92,6 +94,7 @@ impl Keeper {
             header,
             slot_length,
             run,
+            token,
             ids: AtomicU32::new(1),
             catalog: Mutex::new(catalog),
             suspects: Mutex::default(),
@@ -109,17 +112,20 @@ impl Keeper {
         }
     }
 
-    /// Whether its folder is at its path. One that was mounted again is known by its header.
+    /// Whether its folder is at its path. One that was mounted again is known by this run's file. Any other backup there, such as the true one
+    /// over a mount point that this run began in, needs a run of its own.
     pub fn is_at_home(&self) -> Result<bool, BackupError> {
         if !self.place.has_moved()? {
             return Ok(true);
         }
-        let is_back = Header::read_from(&self.place)? == Some(self.header);
-        if is_back {
-            tracing::info!("{} is back", self.place);
-            self.place.settle_again()?;
+        if Header::read_from(&self.place)?.is_none() {
+            return Ok(false);
         }
-        Ok(is_back)
+        if self.place.read(&run_file(self.run))?.as_ref() != Some(&self.token) {
+            return Err(BackupError::Exchanged(self.place.to_string()));
+        }
+        tracing::info!("{} is back", self.place);
+        Ok(self.place.settle_again().map(|()| true)?)
     }
 
     pub fn new_id(&self, shard: ShardId) -> Id {

@@ -60,7 +60,7 @@ impl Faults for Weather {
         let fate = state.fate(1, name);
         // Some files are wrong in every reply of a turn, and others only in the first.
         if fate < 15 || fate < 100 && state.misread.insert(name.into()) {
-            *found = (fate % 2 == 0).then(|| Ok("<Error/>".into()));
+            *found = fate.is_multiple_of(2).then(|| Ok("<Error/>".into()));
         }
     }
 }
