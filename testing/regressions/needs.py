@@ -18,11 +18,17 @@ class Need(NamedTuple):
 NEEDS = [
     Need("FUSE", r'/dev/fuse|Disk\("strict"|\bAimedCuts\b', "mount -i -t fuse -o fd=3,rootmode=40000,user_id=0,group_id=0 probe . 3<>/dev/fuse"),
     Need("loop devices", r'mkfs|Disk\("ext4"', "truncate -s 16M image && mkfs.ext4 -q image && mount -o loop image ."),
-    Need("nft", r"\bnft\b|\bw\.(cut|isolate|heal)\(", "nft add table ip probe"),
+    Need("nft", r"\bnft\b|\bw\.(cut|isolate|heal)\(|\bc\.(cut_between|isolate)\(", "nft add table ip probe"),
     Need("tc", r"\bqdisc\b", "tc qdisc add dev lo root htb"),
     Need("veth", r"\bveth\b", "ip link add name probe type veth"),
     Need("strace", r"\bstrace\b", "strace true"),
     Need("SeaweedFS", r"\bweed\b|_seaweed|\bBucket\(", "weed version"),
+    Need("a JDK", r"\b_java\b", 'test -f "$CLOCKWORK_JAR" && java --list-modules | grep -q jdk.compiler'),
+    Need("dpkg and systemd-sysusers", r"\binstall_package\b", "dpkg-deb --version && systemd-sysusers --version"),
+    Need("systemd-sysctl", r"systemd-sysctl", "test -x /usr/lib/systemd/systemd-sysctl -o -x /lib/systemd/systemd-sysctl"),
+    Need("a bare network with settings of its own", r"\bif_nameindex\b", "test $(ip -o link | wc -l) = 1 && echo 1 >/proc/sys/net/ipv4/ip_forward"),
+    Need("setpriv", r"\bas_user\b", "setpriv --reuid=61001 --regid=61001 --clear-groups true"),
+    Need("libseccomp", r"\bRESTRICT_SUID_SGID\b", "/sbin/ldconfig --print-cache | grep -q libseccomp.so.2"),
 ]
 
 
