@@ -15,7 +15,7 @@ A voter keeps a note of its count in the kernel's memory, beside its receipt. Th
 
 We rejected letting half of the machines vouch. If half had long been wrong, one more clock's leap would then be believed at once.
 
-A spare keeps no such note, and a longer restart ends the count as a long pause does. Such a process has shared the outage, as far as anybody can tell. If that leaves no majority, holds wait for half of the outage.
+A longer restart ends the count, as a long pause does. [A spare keeps no such note yet.](spares-restart-makes-holds-late.md)
 
 **Tests.** The scenario `rule-5-slow-clock-vouches-up-to-its-time`, a unit test of `Steadiness::inherit`, and `time/one_slow_clock_makes_holds_late_after_a_shards_outage.py`, which has both faults.
 

@@ -1,7 +1,7 @@
 # How does a cold start know how far the other shards' slots have come?
 
 **Answer.** Members tell the voters their slot clocks, and the voters keep the furthest as a *mark*. A replica that meets no member goes beyond it.
-Decided on 2027-01-10. It stands from version 17 on.
+Decided on 2027-01-10. It stands from version 17 on. The waking has since got [a second stage](../bugs/shards-that-wake-together-answer-out-of-order.md), and [a lease on an era](eras.md) is meant to replace it.
 
 ## The problem, and how we knew
 
