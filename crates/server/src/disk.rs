@@ -134,6 +134,7 @@ impl DiskQueues {
 pub(crate) struct Folders {
     pub(crate) cluster: Arc<Cluster>,
     pub(crate) me: NodeId,
+    pub(crate) tuning: types::Tuning,
     pub(crate) device: Device,
     pub(crate) memory: Memory,
     pub(crate) warmer: Warmer,
@@ -181,7 +182,7 @@ impl Folders {
         let disk = disk.reserving_space(cluster.reserve_disk).on(device.clone());
         activity.get_or_init(|| disk.activity());
         let identity = Identity { cluster: cluster.id, shard: member.shard, replica: member.replica };
-        Store::open(disk, identity, cluster.settings, cluster.tuning, memory.clone())
+        Store::open(disk, identity, cluster.settings, self.tuning, memory.clone())
     }
 }
 

@@ -1,5 +1,6 @@
 //! Putting a process together: a spare, a router, or one or more nodes.
 
+use std::collections::BTreeMap;
 use std::net::TcpListener;
 use std::sync::Arc;
 use std::time::Duration;
@@ -12,7 +13,7 @@ use net::host::Priority;
 use router::{Neighbours, Process, RouterConfig, SendWindows};
 use storage::{Device, FileDisk};
 use tls::Credentials;
-use types::{Budgets, MemberId, NodeId, NodeSet};
+use types::{Budgets, MemberId, NodeId, NodeSet, Slot, Tuning};
 
 use crate::admin::service::Resident;
 use crate::calls;
@@ -40,7 +41,8 @@ const DESCRIPTORS_FOR_A_NEIGHBOUR: usize = 512;
 const CORE_STACK_BYTES: usize = 8 << 20;
 
 /// Runs a spare, a router, or `nodes` that [may be neighbours](Cluster::may_be_neighbours), until all have drained. They begin to drain
-/// when an operator's call or `is_terminated` says so. Returns those that are to start again.
+/// when an operator's call or `is_terminated` says so. Returns those that are to start again. A node in `trusted_replays` goes on although
+/// its replay differs up to that slot.
 ///
 /// The calling thread becomes the first one's core thread. They take over the process: they change the allocator, the limits and what a
 /// panic does, and leave threads behind. When this returns, the process must end. A core thread logs through `tracing`, so
@@ -48,6 +50,7 @@ const CORE_STACK_BYTES: usize = 8 << 20;
 pub fn run(
     cluster: &Cluster,
     nodes: NodeSet,
+    trusted_replays: BTreeMap<NodeId, Slot>,
     is_terminated: impl Fn() -> bool + Clone + Send + 'static,
 ) -> Result<NodeSet, NodeError> {
     net::host::keep_freed_memory();
@@ -67,7 +70,7 @@ pub fn run(
     if machine.is_crowded() {
         Priority::give_up_urgency();
     }
-    let setting = Setting { cluster: Arc::new(cluster), nodes, machine };
+    let setting = Setting { cluster: Arc::new(cluster), nodes, trusted_replays, machine };
     let (cores, openings): (Vec<_>, _) = setting.prepare_all()?.into_iter().unzip();
 
     // Threads inherit a priority and their cores, so the routers' threads and the cores start after this, and the others before.
@@ -99,10 +102,15 @@ fn joined<T>(ending: thread::Result<T>) -> T {
 struct Setting {
     cluster: Arc<Cluster>,
     nodes: NodeSet,
+    trusted_replays: BTreeMap<NodeId, Slot>,
     machine: Machine,
 }
 
 impl Setting {
+    fn tuning_of(&self, node: NodeId) -> Tuning {
+        Tuning { trust_replay_through: self.trusted_replays.get(&node).copied(), ..self.cluster.tuning }
+    }
+
     /// Does `work`, whose lines of the log and whose failure name the node if it has neighbours.
     fn as_node<T>(&self, node: NodeId, work: impl FnOnce() -> Result<T, NodeError>) -> Result<T, NodeError> {
         if self.nodes.len() == 1 {
@@ -327,7 +335,7 @@ fn may_disturb_others(me: NodeId, machine: Machine, existing: &[MemberId]) -> bo
 
 /// Memory is touched only once there is a ledger, so a spare takes none until it is recruited.
 fn folders(
-    &Setting { ref cluster, machine, .. }: &Setting,
+    setting @ &Setting { ref cluster, machine, .. }: &Setting,
     me: NodeId,
     existing: &[MemberId],
 ) -> Result<Folders, NodeError> {
@@ -344,6 +352,7 @@ fn folders(
     Ok(Folders {
         cluster: Arc::clone(cluster),
         me,
+        tuning: setting.tuning_of(me),
         device: Device::default(),
         memory,
         warmer,
@@ -353,7 +362,7 @@ fn folders(
 }
 
 fn protocol_config(
-    &Setting { ref cluster, nodes, machine }: &Setting,
+    setting @ &Setting { ref cluster, nodes, machine, .. }: &Setting,
     me: NodeId,
     has_room: bool,
     datagrams: &Datagrams,
@@ -366,7 +375,7 @@ fn protocol_config(
         own_site: cluster.own_site.as_ref().map(|site| cluster.processes_in(site)).unwrap_or_default(),
         has_room,
         settings: cluster.settings,
-        tuning: machine.fit(cluster.tuning, cluster.settings.slot()),
+        tuning: machine.fit(setting.tuning_of(me), cluster.settings.slot()),
         receive_buffer_bytes: datagrams.receive_buffer_bytes().map_err(NodeError::Resources)?,
         least_loan_bytes: protocol::Loan::WORTHWHILE_BYTES,
         seed: rand::random(),

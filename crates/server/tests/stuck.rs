@@ -44,7 +44,8 @@ fn health_fails_while_the_core_thread_is_stuck_and_not_while_the_node_only_waits
     let local = LocalCluster::create(Path::new("never-started"), folder.path(), &layout).unwrap();
     let (cluster, metrics) = (local.cluster().clone(), &local.cluster().node(NODE).metrics);
     thread::spawn(move || {
-        clockwork_server::run(&cluster, NodeSet::only(NODE), || TURNSTILE.lock().is_err()).unwrap()
+        clockwork_server::run(&cluster, NodeSet::only(NODE), Default::default(), || TURNSTILE.lock().is_err())
+            .unwrap()
     });
 
     // There is no arbiter, so it never serves.

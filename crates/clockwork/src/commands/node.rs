@@ -1,5 +1,6 @@
 //! `clockwork node`, `clockwork spare` and `clockwork router`.
 
+use std::collections::BTreeMap;
 use std::env;
 use std::ffi::{OsStr, OsString};
 use std::os::unix::ffi::OsStrExt;
@@ -8,10 +9,10 @@ use std::path::Path;
 use std::process::{Command, ExitCode};
 use std::sync::atomic::Ordering::Relaxed;
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use config::Cluster;
 use tls::Role;
-use types::{Grid, NodeId, NodeSet};
+use types::{Grid, NodeId, NodeSet, Slot};
 
 use crate::cluster_file::{ClusterFile, names};
 use crate::stop::Stop;
@@ -61,34 +62,62 @@ pub struct SpareArgs {
     replay: Replay,
 }
 
-#[derive(Clone, Copy, Debug, Default, clap::Args)]
+#[derive(Debug, Default, clap::Args)]
 struct Replay {
     /// Go on although requests up to this slot replay with other results than they were answered with. Use it only as the runbook's
-    /// "A replay differs" says
-    #[arg(long, value_name = "SLOT")]
-    trust_replay_through: Option<u64>,
+    /// "A replay differs" says. In a process with several nodes it must name its node, as in r0s1=SLOT, and can be repeated
+    #[arg(long, value_name = "[NODE=]SLOT")]
+    trust_replay_through: Vec<String>,
+}
+
+impl Replay {
+    /// All shards share one numbering of slots, so a slot alone would cover a node's neighbours too.
+    fn trusted(&self, cluster: &Cluster, nodes: NodeSet) -> anyhow::Result<BTreeMap<NodeId, Slot>> {
+        let first = nodes.iter().next().expect("a process has something to run");
+        let parse = |text: &String| {
+            let (node, slot) = match text.split_once('=') {
+                Some((name, slot)) => (cluster.find(name)?, slot),
+                None if nodes.len() == 1 => (first, text.as_str()),
+                None => anyhow::bail!(
+                    "this process runs several nodes, so name the one whose replay is to be trusted, as in \
+                     --trust-replay-through {}={text}",
+                    cluster.grid.name(first)
+                ),
+            };
+            // A neighbour that has drained is left out when the process starts again, with the same options.
+            ensure!(
+                node == first || cluster.may_be_neighbours(first, node),
+                "--trust-replay-through names {}, which this process cannot run",
+                cluster.grid.name(node)
+            );
+            let slot =
+                slot.parse().with_context(|| format!("--trust-replay-through: `{slot}` is no slot"))?;
+            Ok((node, Slot(slot)))
+        };
+        self.trust_replay_through.iter().map(parse).collect()
+    }
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
-    run_as(Role::Node, &args.cluster, &args.name, args.replay)
+    run_as(Role::Node, &args.cluster, &args.name, &args.replay)
 }
 
 pub fn run_spare(args: &SpareArgs) -> anyhow::Result<ExitCode> {
-    run_as(Role::Spare, &args.cluster, &args.name, args.replay)
+    run_as(Role::Spare, &args.cluster, &args.name, &args.replay)
 }
 
 pub fn run_router(args: &RouterArgs) -> anyhow::Result<ExitCode> {
-    run_as(Role::Router, &args.cluster, &args.name, Replay::default())
+    run_as(Role::Router, &args.cluster, &args.name, &Replay::default())
 }
 
-fn run_as(role: Role, file: &ClusterFile, name: &str, replay: Replay) -> anyhow::Result<ExitCode> {
+fn run_as(role: Role, file: &ClusterFile, name: &str, replay: &Replay) -> anyhow::Result<ExitCode> {
     let stop = Stop::on_termination()?;
     let scheduling = net::host::Scheduling::current();
-    let mut cluster = file.load()?;
-    cluster.tuning.trust_replay_through = replay.trust_replay_through.map(types::Slot);
+    let cluster = file.load()?;
     let nodes = find(&cluster, role, name)?;
     let flag = stop.flag();
-    let returning = server::run(&cluster, nodes, move || flag.load(Relaxed))?;
+    let returning =
+        server::run(&cluster, nodes, replay.trusted(&cluster, nodes)?, move || flag.load(Relaxed))?;
     // A node may have drained for its neighbour before it has read that its replica set is removed.
     let returning = file.load().map_or(returning, |latest| returning & latest.grid.processes());
     if returning.is_empty() {
