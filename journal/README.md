@@ -159,6 +159,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [bugs/](bugs/README.md) | The bugs since then, one file for each, by severity. |
 | [cost-of-the-fixes](runs/cost-of-the-fixes.md) | The main job before and after those were fixed. |
 | [audit](runs/audit.md) | The promises, checked by outsiders; reviews of changed fault tests. |
+| [changelog-of-0.5](changelog-of-0.5.md) | What release 0.5 changed. |
 | [changelog-through-0.4](changelog-through-0.4.md) | What each earlier release changed. |
 | [promises-of-0.1](promises-of-0.1.md) | The first list of promises, P1 to P99, and what changed in them up to release 0.4. |
 | [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
@@ -194,6 +195,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [one-previous-release](decisions/one-previous-release.md) | Serving beside one release, and opening all |
 | [one-reference-is-posted-once](decisions/one-reference-is-posted-once.md) | One reference is posted once |
 | [a-moved-row-still-counts](decisions/a-moved-row-still-counts.md) | A row that a person moves still counts in its own purchase |
+| [floor-by-evidence](decisions/floor-by-evidence.md) | When a shard may refuse old purchases for fear of a lost choice |
 | [pause-points](decisions/pause-points.md) | Pause points in the test build |
 | [quick-ci](decisions/quick-ci.md) | A quicker gate that drops no check |
 | [calendar](decisions/calendar.md) | What must the ledger and the archive do when ledger time is not the wall clocks'? |

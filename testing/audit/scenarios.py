@@ -18,7 +18,7 @@ JUMPY = {"crash_after": 20}
 def scenario(*grids, extras="", **settings):
     """`extras` may name `cards` for that traffic, `relay` for a bad network before the load tool, `apis`, and `by_hand` for a cluster from `init`.
 
-    With `shared`, each replica set is one process. With `previous`, the cluster begins on release 0.4.
+    With `shared`, each replica set is one process. With `previous`, the cluster begins on release 0.5.
     """
 
     def add(function):

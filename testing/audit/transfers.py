@@ -93,29 +93,15 @@ class Life:
             await self.upgrade()
 
     async def upgrade(self) -> None:
-        """Transfers are sent all along, and may move nothing until it is finalized."""
+        """Transfers are sent all along."""
         cluster, clients = self.cluster, self.clients
-        clients.sends_transfers = False
         clients.start(self.options.clients)
         cluster.binary = self.options.binary
-        early, upgraded_at = [], {}
         for name in self.random.sample(list(cluster.running), len(cluster.running)):
-            early += [clients.send(clients.new(TRANSFER, payer, 5, (7).to_bytes(8, "little"))) for payer in range(1, 7)]
             await cluster.kill([name])
-            upgraded_at[name] = now()
             self.start([name])
             await clients.settle_all([clients.read(account) for account in RING])
         await self.insist("wait --seconds 5")
-        await clients.stop()
-        for attempt in (each.result() for each in early if each.done()):
-            self.counts[f"transfers with outcome {attempt.outcome} beside the old program"] += 1
-            # The old program knows no such kind of request, so it may call it `invalid` or `forbidden`.
-            if attempt.outcome in (INVALID, FORBIDDEN) and attempt.sent < upgraded_at[attempt.node]:
-                self.history.attempts[self.history.attempts.index(attempt)] = attempt._replace(outcome=UNAVAILABLE)
-            elif attempt.outcome not in (UNKNOWN, UNAVAILABLE):
-                raise Stuck(f"before finalizing, {attempt}")
-        clients.sends_transfers = not self.options.without_transfers
-        clients.start(self.options.clients)
         await asyncio.gather(self.insist("upgrade --finalize"), self.strike(2))
         await clients.stop()
 

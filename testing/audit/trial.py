@@ -24,7 +24,7 @@ CALL_SECONDS = 2
 
 def previous_release():
     if not (program := os.environ.get("CLOCKWORK_0_5")):
-        raise SystemExit("Set CLOCKWORK_0_5 to the program of release 0.4, as target/tools.env does.")
+        raise SystemExit("Set CLOCKWORK_0_5 to the program of release 0.5, as target/tools.env does.")
     return program
 
 

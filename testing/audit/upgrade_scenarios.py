@@ -1,4 +1,4 @@
-"""A cluster's life under one load: release 0.4, an upgrade with going back, shared processes, a split and a restore."""
+"""A cluster's life under one load: release 0.5, an upgrade with going back, shared processes, a split and a restore."""
 
 import asyncio
 import json
@@ -55,9 +55,6 @@ async def upgrade_split_and_restore(trial: Trial) -> None:
         trial.start(*nodes)
         await trial.expect_everybody()
     cluster.binary = trial.binary
-    await trial.kill(*replica(trial, 0))
-    await upkeep.must_refuse(f"node --name {','.join(replica(trial, 0))}", "the upgrade is not finalized")
-    trial.start(*replica(trial, 0))
     # Each release reads what the other wrote just before a kill of everything.
     for program in [trial.binary, old, trial.binary]:
         await trial.expect_everybody()

@@ -2,7 +2,8 @@
 //!
 //! That release kept only a hash of each choice, on any shard. So the archive must give each to the shard of its account, which is
 //! called *binding*. The fence covers the two cases in which a choice may be missing. A shard waits for the binding if it is
-//! migrated from that release, or restored from a backup of before the binding. And the archive may have let choices expire, so the shard is told where that archive began.
+//! migrated from that release, or restored from a backup of before the binding. And if the archive cannot name every choice that the ledger has, the shard is told where
+//! that archive began.
 
 use serde::{Deserialize, Serialize};
 use types::planted::Bug;
@@ -29,6 +30,16 @@ impl Fence {
 
     pub fn is_bound(&self) -> bool {
         self.is_bound
+    }
+
+    pub fn has_floor(&self) -> bool {
+        self.floor_millis > 0
+    }
+
+    /// The same once every choice is known to be bound.
+    #[must_use]
+    pub fn without_floor(self) -> Self {
+        Self { floor_millis: 0, ..self }
     }
 
     /// The refusal of a new advice, reversal or row of this purchase.

@@ -72,7 +72,7 @@ pub use machine_time::{BrokenCount, MachineTime, VoterCount};
 pub use patience::Patience;
 pub use profile_key::ProfileKey;
 pub use request::{AccountId, Request, RequestId, Requests, Ticket};
-pub use resolving::{Resolving, ResolvingMode};
+pub use resolving::{FenceState, Resolving, ResolvingMode};
 pub use retry::FirstAttempt;
 pub use row_name::RowName;
 pub use scope::Scope;

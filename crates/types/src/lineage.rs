@@ -10,7 +10,8 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AccountId, ClusterId, Currency, Digest, Kind, Malformed, Point, Reader, Request, RequestId, Slot,
+    AccountId, BucketId, Buckets, ClusterId, Currency, Digest, Kind, Malformed, Point, Reader, Request,
+    RequestId, Slot,
 };
 
 /// The entries that a log has of one epoch.
@@ -104,6 +105,25 @@ impl Lineage {
     /// The time in such a `balance`, unless that is a currency.
     pub fn millis_in(balance: i64) -> Option<u64> {
         u64::try_from(balance).ok().filter(|&it| it > u16::MAX.into())
+    }
+
+    /// The same read, whose answer has the shard's buckets in place of a balance. Before rules 11 it has not.
+    pub fn request_with_buckets(account: AccountId) -> Request<'static> {
+        Request { amount: Self::WITH_BUCKETS, ..Self::request(account) }
+    }
+
+    /// The amount that asks for that.
+    pub const WITH_BUCKETS: u64 = 2;
+
+    /// That balance. It is above the number of any currency.
+    pub fn balance_for_buckets(Buckets { first, end }: Buckets) -> i64 {
+        i64::from(end.0) << 16 | i64::from(first.0)
+    }
+
+    /// The buckets in such a `balance`, unless that is a currency.
+    pub fn buckets_in(balance: i64) -> Option<Buckets> {
+        let both = u32::try_from(balance).ok().filter(|&it| it > u16::MAX.into())?;
+        Some(Buckets { first: BucketId(both as u16), end: BucketId((both >> 16) as u16) })
     }
 
     /// What the answer to the plain read has in place of a balance, from rules 9 on: the number of the account's currency, or -1.

@@ -3,7 +3,7 @@
 //! It goes to the shard of the exception's account, which checks it, moves the money and keeps the choice together, or does nothing.
 //! From then on that shard answers the event `resolved`, whoever sends it. An archive only brings records, as for a [late](Late) request.
 //!
-//! On the wire the modes are numbered from 0, in the order of [`ResolvingMode`]. The last two need version 17. The event is `amount
+//! On the wire the modes are numbered from 0, in the order of [`ResolvingMode`]. `AskIfBound` and `EndBinding` need version 17, and `LiftFloor` 18. The event is `amount
 //! i64 | the event's payload`. The note's digest is its XXH3-64 with the lowest bit set, and the card's is the high half of the
 //! unknown card's ID with that bit set. Each is 0 if there is none.
 //!
@@ -12,11 +12,11 @@
 //! step has that very event, and `posted_otherwise` one for an event whose conflict is not known.
 //!
 //! After [`ResolvingMode::KeepForAll`] the event is an `id_conflict` on every account of the shard. That mode leaves nothing in the
-//! feed. The one byte that answers [`ResolvingMode::AskIfBound`] is 1 if the shard has been given the choices.
+//! feed. The modes about the fence are answered with a [`FenceState`].
 
 use crate::{
     AccountId, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Instruction, Kind, Late,
-    Malformed, Outcome, Reader, Request, RequestId, Resolution, Step,
+    Malformed, Outcome, Reader, Request, RequestId, Resolution, RulesVersion, Step,
 };
 
 /// How much a [`Resolving`] asks for.
@@ -34,16 +34,56 @@ pub enum ResolvingMode {
     List,
     /// Only keep the dismissal of an unknown card's event, for every account of the shard. Any of them may have that card.
     KeepForAll,
-    /// Only tell whether the shard has been given the choices of release 0.3. See [`Resolving::is_bound`].
+    /// Only tell whether the shard has been given the choices of release 0.3. See [`FenceState`].
     AskIfBound,
     /// Only tell the shard that it has been. The key is the Unix millisecond from which the archive had them, or 0 if it had all.
     EndBinding,
+    /// Only tell a shard that has been given them that the archive has turned out to have all.
+    LiftFloor,
+}
+
+/// What a shard says of its fence: `is bound u8 | has a floor u8 | choices by key u64`. Under rules 10 it gives only the first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FenceState {
+    /// Whether it has been given the choices of release 0.3.
+    pub is_bound: bool,
+    /// Whether it refuses the events of purchases from before the archive's beginning.
+    pub has_floor: bool,
+    /// How many choices it keeps only as digests, under their exceptions' keys.
+    pub choices_by_key: u64,
+}
+
+impl FenceState {
+    /// Appends what a shard answers under these `rules`.
+    pub fn encode(&self, rules: RulesVersion, out: &mut Vec<u8>) {
+        out.push(self.is_bound.into());
+        if rules >= RulesVersion::RELEASE_0_6 {
+            out.push(self.has_floor.into());
+            out.extend(self.choices_by_key.to_le_bytes());
+        }
+    }
+
+    /// `None` if the shard still decides by rules 10.
+    pub fn parse(payload: &[u8]) -> Option<Self> {
+        let reader = &mut Reader::new(payload);
+        let (is_bound, has_floor) = (reader.u8().ok()? == 1, reader.u8().ok()? == 1);
+        Some(Self { is_bound, has_floor, choices_by_key: reader.u64().ok()? })
+    }
 }
 
 impl ResolvingMode {
     /// Whether it is about the whole shard, and about no exception.
     pub fn is_about_the_fence(self) -> bool {
-        matches!(self, Self::AskIfBound | Self::EndBinding)
+        matches!(self, Self::AskIfBound | Self::EndBinding | Self::LiftFloor)
+    }
+
+    /// The first rules that know it, if not all that know the command do.
+    pub(crate) fn since(self) -> Option<RulesVersion> {
+        match self {
+            Self::AskIfBound | Self::EndBinding => Some(RulesVersion::RELEASE_0_5),
+            Self::LiftFloor => Some(RulesVersion::RELEASE_0_6),
+            _ => None,
+        }
     }
 }
 
@@ -107,11 +147,6 @@ impl Resolving {
         Self::new(mode, resolution, RequestId(0), &any)
     }
 
-    /// Reads the answer to [`ResolvingMode::AskIfBound`], which is one byte.
-    pub fn is_bound(payload: &[u8]) -> bool {
-        payload == [1]
-    }
-
     /// Reads the answer to a [listing](Self::list): `currency u16, or 0 | command`, or nothing if there is no such choice. With that currency, the
     /// command has another account keep the same choice.
     pub fn in_listing(payload: &[u8]) -> Option<(Option<Currency>, Self)> {
@@ -151,7 +186,7 @@ impl Resolving {
     }
 
     fn decode(reader: &mut Reader) -> Result<Self, Malformed> {
-        use ResolvingMode::{Apply, AskIfBound, EndBinding, Keep, KeepForAll, List, Read, Vouch};
+        use ResolvingMode::{Apply, AskIfBound, EndBinding, Keep, KeepForAll, LiftFloor, List, Read, Vouch};
         const WRONG: Malformed = Malformed("a resolution's command makes no sense");
         let record = |reader: &mut Reader| match reader.u8()? {
             0 => Ok(None),
@@ -159,7 +194,7 @@ impl Resolving {
             _ => Err(WRONG),
         };
         Ok(Self {
-            mode: *[Apply, Vouch, Keep, Read, List, KeepForAll, AskIfBound, EndBinding]
+            mode: *[Apply, Vouch, Keep, Read, List, KeepForAll, AskIfBound, EndBinding, LiftFloor]
                 .get(usize::from(reader.u8()?))
                 .ok_or(WRONG)?,
             knows_conflict: *[false, true].get(usize::from(reader.u8()?)).ok_or(WRONG)?,

@@ -75,8 +75,7 @@ impl<'a> Request<'a> {
             // A copy on an account's shard is what an earlier release's `resolve` sends before it posts without that shard's checks.
             Kind::RESOLVE => Resolution::parse(&self)
                 .is_some_and(|it| rules < RulesVersion::CHECKED || it.key.0 == self.account.0),
-            Kind::RESOLVE_EVENT => Resolving::parse(&self)
-                .is_some_and(|it| rules >= RulesVersion::RELEASE_0_5 || !it.mode.is_about_the_fence()),
+            Kind::RESOLVE_EVENT => Resolving::parse(&self).is_some_and(|it| Some(rules) >= it.mode.since()),
             Kind::OPEN => self.payload.split_first_chunk().is_some_and(|(&limit, profile)| {
                 amount >= i64::from_le_bytes(limit) && profile.len() <= Self::MAX_PROFILE_BYTES
             }),

@@ -29,6 +29,7 @@ def finalize(w):
 
 
 def applied_under_new_rules(w):
-    """A request that router0 has had applied, and that only rules 10 take: it records an exception whose reason is new in them."""
-    request = 57, new_id(), 7, 0, struct.pack("<qBBqQB16sB", 5, 101, 1, 0, 0, 92, b"", 0)
+    """A request that router0 has had applied, and that only rules 11 take: it tells the shard to lift the floor of its fence."""
+    mode, dismissal, event = bytes([8, 0]), bytes(26), struct.pack("<qBBqQ", 5, 101, 1, 0, 0)
+    request = 59, new_id(), 7, 0, mode + dismissal + bytes(16) + event + bytes(18)
     return request if (w.ask(*request, via=["router0"]) or [None])[0] == "ok" else give_up("the request was not applied")

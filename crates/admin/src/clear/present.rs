@@ -3,12 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Mutex;
 
-use types::{AccountId, Position, ShardId};
+use types::{AccountId, BucketId, Buckets, Lineage, Position, ShardId};
 
 use crate::bulk::Sender;
 
-/// After so many accounts for each shard that has been found, another would almost surely have shown.
-const TRIES_FOR_A_SHARD: usize = 32;
+/// So many accounts are tried at first.
+const FIRST_TRIES: u64 = 32;
+/// By then the smallest shard that splits can leave has been missed with a chance of e^-32.
+const MOST_TRIES: u64 = 32 * (BucketId::COUNT / Buckets::FEWEST) as u64;
 
 /// An account of each shard, which need not be open. A gateway does not know which shard has an account, so they are found by trying.
 #[derive(Debug)]
@@ -52,16 +54,32 @@ impl Probes {
     }
 }
 
+/// Tries accounts until the shards that have answered have every bucket. Before rules 11 they do not tell theirs.
 pub(crate) fn find_accounts(sender: &mut Sender) -> anyhow::Result<BTreeMap<ShardId, AccountId>> {
-    let (mut found, mut tried) = (BTreeMap::new(), 0);
-    while let enough = TRIES_FOR_A_SHARD * found.len().max(1)
-        && tried < enough
-    {
-        let accounts = Vec::from_iter((tried..enough).map(|number| AccountId(number as u64)));
-        found.extend(positions(&accounts, sender)?.into_iter().map(Position::shard).zip(accounts));
-        tried = enough;
+    let (mut found, mut buckets, mut tried) = (BTreeMap::new(), BTreeMap::new(), 0);
+    while !has_every_bucket(&buckets) && tried < MOST_TRIES {
+        let accounts = Vec::from_iter((tried..(2 * tried).max(FIRST_TRIES)).map(AccountId));
+        let reads = sender.settle(
+            &accounts,
+            |_| 0,
+            |client, _, &it| client.send(Lineage::request_with_buckets(it)),
+        )?;
+        for (read, &account) in reads.iter().zip(&accounts) {
+            let shard = read.decision.position.shard();
+            found.insert(shard, account);
+            buckets.extend(Lineage::buckets_in(read.decision.balance).map(|it| (shard, it)));
+        }
+        tried += accounts.len() as u64;
     }
     Ok(found)
+}
+
+/// The ranges overlap if a shard has been split between two reads.
+fn has_every_bucket(buckets: &BTreeMap<ShardId, Buckets>) -> bool {
+    let ranges = BTreeSet::from_iter(buckets.values().map(|it| (it.first, it.end)));
+    let reach =
+        ranges.iter().try_fold(BucketId(0), |reach, &(first, end)| (first <= reach).then(|| reach.max(end)));
+    reach == Some(Buckets::ALL.end)
 }
 
 fn positions<'a>(

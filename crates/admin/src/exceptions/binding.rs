@@ -1,37 +1,34 @@
 //! Giving the shards the choices that the ledger keeps only [under their keys](super::by_key): Rule 12 of purchases.
 //!
-//! Only the archive has such a choice's event. So each is *bound*, which is to say kept by its account's shard too. Binding ends by
-//! telling every shard where that archive begins, since it may have let earlier choices expire.
+//! Only the archive has such a choice's event. So each is *bound*, which is to say kept by its account's shard too. The shards count
+//! these choices. If the archive names fewer, it has lost some, and binding ends by telling every shard where that archive begins.
 
-use anyhow::{bail, ensure};
+use anyhow::{Context, bail, ensure};
 use archive::Archive;
-use client::Decision;
-use types::{Annotations, Choice, Outcome, Resolving, ResolvingMode};
+use types::{Annotations, Choice, FenceState, Outcome, Resolution, Resolving, ResolvingMode};
 
+use super::by_key::digests_by_key;
 use super::catch_up::catch_up;
-use super::command::{is_finalized, send_choices, send_to_every_shard};
+use super::command::{send_choices, send_to_every_shard};
 use super::dismissals::tell_every_shard;
 use super::{Case, Cases};
 use crate::bulk::{Sender, patiently};
 
-pub(super) const FINALIZE: &str = "run `clockwork upgrade --finalize` first";
-
 /// Fails unless every shard then heeds all earlier choices by itself. Whatever posts rows or makes choices begins with this.
 pub fn complete_binding(sender: &mut Sender, archive: &Archive) -> anyhow::Result<()> {
-    ensure!(
-        is_finalized(sender)?,
-        "nothing was done, since the cluster uses an earlier release's rules; {FINALIZE}"
-    );
-    let has_ended = has_binding_ended(sender)?;
-    if !has_ended {
+    let fence = tell_shards(sender, ResolvingMode::AskIfBound, 0)?;
+    if !fence.is_bound {
         catch_up(sender, archive)?;
     }
+    // Whatever is counted here is bound below, or has expired, which takes that too.
+    let is_in_doubt = !fence.is_bound || fence.has_floor;
+    let named = if is_in_doubt { count_named(sender, archive)? } else { 0 };
     let waiting = bind_choices_by_key(archive, || Ok(sender.clone()))?.len();
     ensure!(
         waiting == 0,
         "a shard has no memory left for {waiting} earlier resolutions, and so might post their events; raise `account_memory`, and run this again"
     );
-    if !has_ended {
+    if is_in_doubt && !end_binding_if_all_are(named, sender)? && !fence.is_bound {
         // It is read last, so that it covers an expiry during the binding.
         let since = patiently(|| archive.read(|view| view.coverage()))?.since;
         tell_shards(sender, ResolvingMode::EndBinding, since.map_or(0, |it| it.millis()))?;
@@ -39,20 +36,47 @@ pub fn complete_binding(sender: &mut Sender, archive: &Archive) -> anyhow::Resul
     Ok(())
 }
 
-/// Ends the binding of a cluster that has never had an archive, and so has had no choice.
-pub fn forgo_binding(sender: &mut Sender) -> anyhow::Result<()> {
-    tell_shards(sender, ResolvingMode::EndBinding, 0).map(drop)
+/// The same without an archive, which will do only if the ledger has no such choice, or has been given them before.
+pub fn complete_binding_without_archive(sender: &mut Sender) -> anyhow::Result<()> {
+    ensure!(
+        end_binding_if_all_are(0, sender)? || tell_shards(sender, ResolvingMode::AskIfBound, 0)?.is_bound,
+        "the ledger has resolutions of an earlier release, whose events only the archive has; give --archive"
+    );
+    Ok(())
 }
 
-fn has_binding_ended(sender: &mut Sender) -> anyhow::Result<bool> {
-    Ok(tell_shards(sender, ResolvingMode::AskIfBound, 0)?.iter().all(|it| Resolving::is_bound(&it.payload)))
+/// How many of the ledger's choices by key the archive has, with their events.
+fn count_named(sender: &mut Sender, archive: &Archive) -> anyhow::Result<u64> {
+    let resolved = |case: Case| Some(Resolution { key: case.key, choice: case.resolution? });
+    let named = Vec::from_iter(Cases::gather(archive)?.0.into_values().filter_map(resolved));
+    let kept = digests_by_key(sender, &Vec::from_iter(named.iter().map(|it| it.key)))?;
+    Ok(named.iter().zip(kept).filter(|(it, kept)| *kept == Some(it.digest())).count() as u64)
 }
 
-fn tell_shards(sender: &mut Sender, mode: ResolvingMode, millis: u64) -> anyhow::Result<Vec<Decision>> {
-    send_to_every_shard(sender, &[(Resolving::without_exception(mode, millis), Annotations::default())])
+/// Takes the fence away if the ledger has no more choices than were `named`. It counts last, so that a new one can hide no old one.
+fn end_binding_if_all_are(named: u64, sender: &mut Sender) -> anyhow::Result<bool> {
+    let has_all = tell_shards(sender, ResolvingMode::AskIfBound, 0)?.choices_by_key <= named;
+    if has_all && tell_shards(sender, ResolvingMode::EndBinding, 0)?.has_floor {
+        tell_shards(sender, ResolvingMode::LiftFloor, 0)?;
+    }
+    Ok(has_all)
 }
 
-/// Binds the archive's choices that have been carried out. Returns those that must wait for memory, or for the upgrade to be finalized.
+/// Returns the state of all shards together.
+fn tell_shards(sender: &mut Sender, mode: ResolvingMode, millis: u64) -> anyhow::Result<FenceState> {
+    let command = (Resolving::without_exception(mode, millis), Annotations::default());
+    let answers = send_to_every_shard(sender, &[command])?;
+    let states: Vec<_> = answers.iter().map(|it| FenceState::parse(&it.payload)).collect::<Option<_>>().context(
+        "nothing was done, since the cluster uses an earlier release's rules; run `clockwork upgrade --finalize` first",
+    )?;
+    Ok(FenceState {
+        is_bound: states.iter().all(|it| it.is_bound),
+        has_floor: states.iter().any(|it| it.has_floor),
+        choices_by_key: states.iter().map(|it| it.choices_by_key).sum(),
+    })
+}
+
+/// Binds the archive's choices that have been carried out. Returns those that must wait for memory.
 /// It asks for a way to the cluster only if some choice is not bound.
 pub(super) fn bind_choices_by_key(
     archive: &Archive,
@@ -88,9 +112,6 @@ fn bind(
         anyhow::Ok(Vec::from_iter(cases.0.values().filter(|it| is_wanted(it) && is_done(it)).cloned()))
     };
     let done = closed_among(cases, sender)?;
-    if !is_finalized(sender)? {
-        return Ok(done);
-    }
     // An earlier release may have told no shard of these, and a loss may have taken one from a shard.
     let on_cards =
         done.iter().filter(|it| it.resolution == Some(Choice::Dismiss) && it.sent.exception.card.is_some());

@@ -7,10 +7,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use archive::{Archive, Settlement};
 use client::{Decision, Reply};
-use types::{
-    AccountId, Annotations, CardId, Choice, Late, Lineage, Outcome, Resolution, Resolving, ResolvingMode,
-    UpgradeState,
-};
+use types::{AccountId, Annotations, Choice, Late, Lineage, Outcome, Resolution, Resolving, ResolvingMode};
 
 use super::Case;
 use crate::bulk::{Sender, patiently};
@@ -28,16 +25,6 @@ struct Attempt<'a> {
     command: Resolving,
     was_declined: bool,
     ending: Option<Ending>,
-}
-
-/// Whether the upgrade to this release is finalized, by the word of one shard.
-pub fn is_finalized(sender: &mut Sender) -> anyhow::Result<bool> {
-    let replies = sender.settle(
-        &[CardId(0)],
-        |_| 0,
-        |client, _, &it| client.send(UpgradeState::request(it, &mut [0; _])),
-    )?;
-    Ok(UpgradeState::from_balance(replies[0].decision.balance).is_finalized())
 }
 
 /// Has every shard decide each of these commands, which need no account. Returns all the answers.

@@ -5,7 +5,7 @@ use archive::{Archive, ArchiveError, format_time};
 use types::UnixTime;
 
 use super::Cases;
-use super::binding::{FINALIZE, bind_choices_by_key};
+use super::binding::bind_choices_by_key;
 use crate::bulk::Sender;
 
 /// Fails if an open exception is from `before` this time, or a resolution that the shard of its account does not keep.
@@ -29,7 +29,7 @@ pub fn prepare_expiry(
     }
     ensure!(
         bind_choices_by_key(archive, connect)?.iter().all(|case| case.first_seen >= before),
-        "nothing was removed, since the ledger does not heed the resolutions of that time yet; {FINALIZE}, or raise `account_memory` if that is full"
+        "nothing was removed, since the ledger has no memory left for the resolutions of that time; raise `account_memory`"
     );
     Ok(())
 }

@@ -20,7 +20,7 @@ mod twins;
 mod unconfirmed;
 mod unknown_cards;
 
-pub use binding::{complete_binding, forgo_binding, tell_of_linked_cards};
+pub use binding::{complete_binding, complete_binding_without_archive, tell_of_linked_cards};
 pub use cases::{Case, Cases};
 pub(crate) use cases::{Standing, resolutions};
 pub use catch_up::await_archive;

@@ -33,6 +33,7 @@ impl Accounts {
         self.buckets = buckets;
         self.rows.narrow(buckets);
         self.cards.narrow(buckets);
+        self.choices.narrow(buckets);
         self.annexes.narrow(buckets);
         self.has_foreign_rows |= self.count() < before;
     }

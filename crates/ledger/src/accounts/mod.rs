@@ -8,7 +8,7 @@ mod foreign;
 mod snapshot;
 mod table;
 
-use types::{AccountHash, AccountId, Buckets, Budgets, HashKey, HashUse};
+use types::{AccountHash, AccountId, Buckets, Budgets, ExceptionKey, HashKey, HashUse};
 
 pub use account::{Account, Status};
 use snapshot::Snapshot;
@@ -74,9 +74,10 @@ pub struct Accounts {
     buckets: Buckets,
     /// Whether the table still has rows of other buckets.
     has_foreign_rows: bool,
-    /// How many rows there are, how many of them are cards, and how many there may ever be.
+    /// How many rows there are, how many of them are cards, how many of those stand for choices, and how many there may ever be.
     rows: Tally,
     cards: Tally,
+    choices: Tally,
     most: u64,
     annexes: Annexes,
     /// Each row as it was before it changed.
@@ -113,6 +114,7 @@ impl Accounts {
             has_foreign_rows: false,
             rows: Tally::new(),
             cards: Tally::new(),
+            choices: Tally::new(),
             most,
             annexes: Annexes::new(budget * Budgets::MOST_GROWTH, most, hash_key, memory)?,
             edited: Saved::default(),
@@ -136,6 +138,7 @@ impl Accounts {
         self.annexes.undo_step(undo_step);
         self.rows.undo_step(undo_step);
         self.cards.undo_step(undo_step);
+        self.choices.undo_step(undo_step);
         let (edited, opened) = (self.edited.undo_step(undo_step), self.opened.undo_step(undo_step));
         self.take_back(&edited, Account::number, |accounts, _, row, before| {
             let is_skipped = std::mem::replace(&mut accounts.table[row], *before).is_skipped();
@@ -170,6 +173,11 @@ impl Accounts {
 
     pub fn card_count(&self) -> u64 {
         self.cards.own()
+    }
+
+    /// How many choices are kept under their exceptions' keys.
+    pub fn choice_count(&self) -> u64 {
+        self.choices.own()
     }
 
     /// The shard's own, in an order that differs between replicas.
@@ -298,6 +306,9 @@ impl Accounts {
         self.rows.add(key.hash.bucket(), 1);
         if account.is_card() {
             self.cards.add(key.hash.bucket(), 1);
+            if account.limit.cast_unsigned() == ExceptionKey(key.number.0).card().check() {
+                self.choices.add(key.hash.bucket(), 1);
+            }
         }
         self.opened.save(|| key.number);
         self.checks += account.check();

@@ -481,6 +481,10 @@ impl State {
             let balance =
                 if self.rules >= RulesVersion::RELEASE_0_5 && command.request.amount == Lineage::WITH_TIME {
                     now_millis.cast_signed()
+                } else if self.rules >= RulesVersion::RELEASE_0_6
+                    && command.request.amount == Lineage::WITH_BUCKETS
+                {
+                    Lineage::balance_for_buckets(self.accounts.buckets())
                 } else if self.rules >= RulesVersion::CHECKED {
                     Lineage::balance_for(self.currency_of(command))
                 } else {

@@ -16,7 +16,8 @@ use cards::{Admission, Record};
 use types::planted::Bug;
 use types::{
     AccountId, Annotations, Answer, Choice, Currency, Event, EventClass, Exception, ExceptionKey, Fact,
-    Facts, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, RulesVersion, Unwrapped,
+    Facts, FenceState, Kind, Outcome, Request, RequestId, Resolution, Resolving, ResolvingMode, RulesVersion,
+    Unwrapped,
 };
 
 use super::{Change, Command, MOST_BYTES_ADDED, State, Valid};
@@ -30,8 +31,8 @@ enum Ending {
     Stands(Outcome, Option<Choice>),
     /// It has asked for this choice.
     Listed(Resolved),
-    /// It was about the fence, and the shard is bound or is not.
-    Bound(bool),
+    /// It was about the fence.
+    Fence,
     /// Its remedy has been decided in its place.
     Remedy(StoredResponse),
 }
@@ -104,8 +105,10 @@ impl State {
                     .encode(&mut self.payload);
                 Outcome::OK
             }
-            Ok((_, Ending::Bound(is_bound))) => {
-                self.payload.push(is_bound.into());
+            Ok((_, Ending::Fence)) => {
+                let (fence, choices_by_key) = (self.fence(), self.accounts.choice_count());
+                FenceState { is_bound: fence.is_bound(), has_floor: fence.has_floor(), choices_by_key }
+                    .encode(self.rules, &mut self.payload);
                 Outcome::OK
             }
             Err(decline) if decline.class() == types::Class::Decided => decline,
@@ -141,10 +144,14 @@ impl State {
                     choice,
                 });
             }
-            ResolvingMode::AskIfBound => return Ok(Ending::Bound(self.fence().is_bound())),
+            ResolvingMode::AskIfBound => return Ok(Ending::Fence),
             ResolvingMode::EndBinding => {
                 self.fence.change(|it| *it = it.bound_from(key.0));
-                return Ok(Ending::Bound(true));
+                return Ok(Ending::Fence);
+            }
+            ResolvingMode::LiftFloor => {
+                self.fence.change(|it| *it = it.without_floor());
+                return Ok(Ending::Fence);
             }
             ResolvingMode::Apply | ResolvingMode::Vouch | ResolvingMode::Keep | ResolvingMode::Read => {}
         }

@@ -373,11 +373,49 @@ fn an_exception_that_was_dismissed_for_all_is_resolved_on_its_card_alone_whoever
     }
 }
 
-fn about_the_fence(shard: &mut Shard, mode: ResolvingMode, millis: u64) -> Option<bool> {
+fn fence_after(shard: &mut Shard, mode: ResolvingMode, millis: u64) -> Option<types::FenceState> {
     let account = (1..).find(|&it| shard.has(it)).unwrap();
     let command = Resolving::without_exception(mode, millis);
-    let reply = shard.ask(&command.request(AccountId(account), id(98), &mut Vec::new()).into());
-    (reply.outcome == Outcome::OK).then(|| Resolving::is_bound(&reply.payload))
+    types::FenceState::parse(
+        &shard.ask(&command.request(AccountId(account), id(98), &mut Vec::new()).into()).payload,
+    )
+}
+
+fn about_the_fence(shard: &mut Shard, mode: ResolvingMode, millis: u64) -> Option<bool> {
+    fence_after(shard, mode, millis).map(|it| it.is_bound)
+}
+
+#[test]
+fn a_floor_of_rules_10_can_be_lifted_only_under_rules_11() {
+    let shard = &mut shard_under(RulesVersion::CHECKED, Settings::default(), 1);
+    shard.rules = RulesVersion::RELEASE_0_5;
+    fence_after(shard, ResolvingMode::EndBinding, START_MILLIS + 1);
+    for (rules, outcome) in
+        [(RulesVersion::RELEASE_0_5, Outcome::TOO_OLD), (RulesVersion::RELEASE_0_6, Outcome::OK)]
+    {
+        shard.rules = rules;
+        fence_after(shard, ResolvingMode::LiftFloor, 0);
+        assert_eq!(shard.ask(&event_of(1, id(1), row(7), EUROS)).outcome, outcome);
+    }
+}
+
+#[test]
+fn a_shard_counts_its_own_choices_by_key_through_a_checkpoint_and_a_split() {
+    let count = |shard: &mut Shard| fence_after(shard, ResolvingMode::AskIfBound, 0).unwrap().choices_by_key;
+    let shard = &mut shard(Settings::default(), 40);
+    for key in 100..140 {
+        let resolution = Resolution { key: ExceptionKey(key), choice: Choice::Dismiss };
+        assert_eq!(
+            shard.ask(&resolution.request(None, id(key), &mut Vec::new()).into()).outcome,
+            Outcome::OK
+        );
+    }
+    shard.snapshot(4096);
+    shard.ledger = shard.load().unwrap();
+    assert_eq!(count(shard), 40);
+    shard.split(ShardId(9), true);
+    shard.apply_frames(&[]);
+    assert_eq!(count(shard), (100..140).filter(|&it| shard.has(it)).count() as u64);
 }
 
 #[test]

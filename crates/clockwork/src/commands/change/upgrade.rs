@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use admin::exceptions::{complete_binding, forgo_binding};
+use admin::exceptions::{complete_binding, complete_binding_without_archive};
 use anyhow::{Context, bail, ensure};
 use arbiter::{Arbiter, ClusterRecord, VoterStatus};
 use archive::{Archive, ArchiveError, Place};
@@ -35,6 +35,9 @@ pub struct Args {
     cluster: ClusterFile,
     #[command(flatten)]
     action: Action,
+    /// With --finalize, the folder or s3://BUCKET/PREFIX that `clockwork archive` writes [default: the cluster file's]
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["check", "cancel"])]
+    archive: Option<String>,
     #[command(flatten)]
     timeout: Timeout,
     #[command(flatten)]
@@ -170,23 +173,22 @@ impl Upgrade<'_> {
 
     /// Gives each resolution that the archive has to the shard of its account, which then refuses its event from any sender.
     fn bind_resolutions(&self) -> anyhow::Result<()> {
-        const WAITS: &str = "a cluster from release 0.3 refuses the events of earlier purchases until `clear` or `resolve` has run \
-            with its archive";
-        let Some(place) = &self.cluster.archive else {
-            // Only a migrated cluster needs this, so a host without an issuer's certificate can still finalize any other.
-            let forgo = || forgo_binding(&mut Books::sender(&self.cluster, RATE)?);
-            match &self.cluster.archiver {
-                Some(_) => tracing::warn!("the cluster file names no `archive`; {WAITS}"),
-                None => _ = forgo().inspect_err(|error| tracing::warn!("{error:#}; {WAITS}")),
+        let place = self.args.archive.as_ref().or(self.cluster.archive.as_ref());
+        let archive =
+            place.map(|it| Place::at(it)).transpose()?.map(|it| Archive::at(it).of_cluster(self.cluster.id));
+        let archive = archive.filter(|it| !matches!(it.progress(), Err(ArchiveError::Absent(_))));
+        match (Books::sender(&self.cluster, RATE), archive) {
+            (sender, Some(archive)) => complete_binding(&mut sender?, &archive),
+            (Ok(mut sender), None) => complete_binding_without_archive(&mut sender),
+            // A host without an issuer's certificate can still finalize a cluster that has no archive.
+            (Err(error), None) => {
+                tracing::warn!(
+                    "{error:#}; a cluster from release 0.3 refuses the events of earlier purchases until this is run with an \
+                     issuer's certificate"
+                );
+                Ok(())
             }
-            return Ok(());
-        };
-        let archive = Archive::at(Place::at(place)?).of_cluster(self.cluster.id);
-        if let Err(error @ ArchiveError::Absent(_)) = archive.progress() {
-            tracing::warn!("{error}; {WAITS}");
-            return Ok(());
         }
-        complete_binding(&mut Books::sender(&self.cluster, RATE)?, &archive)
     }
 
     fn cancel(&mut self) -> anyhow::Result<()> {
