@@ -47,7 +47,7 @@ pub(super) fn migrate(args: &Args, cluster: &Cluster) -> anyhow::Result<bool> {
         say!("Migrated {} to version {}.", names.join(", "), Version::CURRENT);
         say!(
             "Do the same on any other host that has a voter. Then start every process with this release, and run \
-             `clockwork upgrade --finalize`."
+             `clockwork upgrade --finalize` and `clockwork recover accept-time --clocks-are-right`."
         );
     }
     Ok(true)
