@@ -68,7 +68,11 @@ impl Backup {
             trail.encode(&mut block);
             Ok(filling.take(&Block::take(&mut block.into()).expect("it was just made"))?)
         };
-        let why_not = match self.retrace(shard, end, begin, take)? {
+        let retraced = match self.retrace(shard, Slot(end.0.saturating_sub(1)), begin, take)? {
+            None => self.retrace(shard, end, begin, take)?,
+            with_the_last_entry => with_the_last_entry,
+        };
+        let why_not = match retraced {
             None => "the backup's log does not reach back to there",
             Some((filling, lineage)) => match filling.commit(self.summary().slot, &lineage)? {
                 true => return Ok(()),

@@ -1,12 +1,12 @@
 //! What the archive had of each cluster that it has left for a restored one, so that a later restore can go on from there.
 
 use serde::{Deserialize, Serialize};
-use types::{ClusterId, Split};
+use types::{ClusterId, Grid, Split};
 
 use super::{Loss, Manifest, Track};
 
-/// Each may take over half a megabyte of every manifest.
-const MOST_FOREBEARS: usize = 8;
+/// Those of eight of the largest clusters, which may take over half a megabyte each of every manifest.
+const MOST_TRACKS: usize = 8 * Grid::MAX_SHARDS;
 
 /// The tracks of a cluster, as far as they counted once the archive had left it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -21,7 +21,13 @@ impl Manifest {
     pub fn leave_cluster(&mut self) {
         let (tracks, splits) = (std::mem::take(&mut self.tracks), std::mem::take(&mut self.splits));
         self.forebears.push(Forebear { cluster: self.cluster, tracks, splits });
-        self.forebears.drain(..self.forebears.len().saturating_sub(MOST_FOREBEARS));
+        while !self.has_room_for_forebears() {
+            self.forebears.remove(0);
+        }
+    }
+
+    fn has_room_for_forebears(&self) -> bool {
+        self.forebears.iter().map(|it| it.tracks.len().max(1)).sum::<usize>() <= MOST_TRACKS
     }
 
     /// Makes it that of `cluster` again, and gives up all that came after it was left. Returns whether it is of that cluster now.
@@ -48,6 +54,6 @@ impl Manifest {
         let is_possible = |Forebear { tracks, splits, .. }: &Forebear| {
             Self { tracks: tracks.clone(), splits: splits.clone(), ..Self::default() }.has_possible_tracks()
         };
-        self.forebears.len() <= MOST_FOREBEARS && self.forebears.iter().all(is_possible)
+        self.has_room_for_forebears() && self.forebears.iter().all(is_possible)
     }
 }

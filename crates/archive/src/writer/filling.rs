@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::mem;
 
 use types::feed::Block;
-use types::{Lineage, ShardId, Slot, Split};
+use types::{Branch, Lineage, Point, ShardId, Slot, Split};
 
 use super::Writer;
 use super::batch::{Batch, Staged, Step};
@@ -27,6 +27,8 @@ pub struct Filling<'a> {
     staged: Option<Staged>,
     /// The shard's children that have no track yet.
     unborn: Vec<Split>,
+    /// The branch of the first block that it was given.
+    first_branch: Option<Point>,
 }
 
 impl Writer {
@@ -51,7 +53,7 @@ impl Writer {
         let start = *work.manifest.track(shard).expect("it is listed");
         let is_unborn = |split: &&Split| split.parent == shard && work.manifest.track(split.child).is_none();
         let unborn = splits.iter().filter(is_unborn).copied().collect();
-        Filling { work, start, step: step_from(shard, start), staged: None, unborn }
+        Filling { work, start, step: step_from(shard, start), staged: None, unborn, first_branch: None }
     }
 }
 
@@ -60,8 +62,12 @@ fn step_from(shard: ShardId, track: Track) -> Step {
 }
 
 impl Filling<'_> {
-    /// Takes the block of the shard's next entry.
+    /// Takes the block of the shard's next entry. The first may be the last that the archive has, which shows whose history this is.
     pub fn take(&mut self, block: &Block) -> Result<()> {
+        self.first_branch.get_or_insert(block.head.branch_first);
+        if block.head.point.slot <= self.start.slot {
+            return Ok(());
+        }
         self.work.writer.prepare_for(block, self.work.manifest.term)?;
         self.bear_before(block.head.point.slot);
         // Nobody is left to say that a change of epoch was no loss.
@@ -75,7 +81,12 @@ impl Filling<'_> {
     /// Commits the blocks as all that the shard has up to `slot`. False if the `lineage` of their log is not what the archive has read.
     pub fn commit(mut self, slot: Slot, lineage: &Lineage) -> Result<bool> {
         let Track { lineage: read, slot: end, .. } = self.start;
-        if read.newest().is_some_and(|it| read.last_common_slot(lineage) < Some(it.through.min(end))) {
+        // The lineage has only the latest branches, which may all have begun after the archive's end.
+        let is_other = |newest: Branch| {
+            self.first_branch != Some(newest.first)
+                && read.last_common_slot(lineage) < Some(newest.through.min(end))
+        };
+        if read.newest().is_some_and(is_other) {
             return Ok(false);
         }
         self.bear_before(slot);

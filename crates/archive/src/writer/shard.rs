@@ -21,7 +21,7 @@ use super::{Options, Writer};
 use crate::entry::Span;
 use crate::manifest::{Loss, Manifest, Track};
 use crate::timing::{BETWEEN_FLUSHES, BETWEEN_LOOKS, BETWEEN_REFRESHES, BETWEEN_TRIES_WHEN_STUCK};
-use crate::{ArchiveError, Result};
+use crate::{ArchiveError, Result, notice};
 
 /// A step ends with the slot in which it gets this many changes, or an eighth of a file.
 const STEP_RECORDS: usize = 8_192;
@@ -229,17 +229,22 @@ impl ShardFollower {
         Ok(())
     }
 
+    /// The last slot that the shard keeps by the notices of its losses, if the archive has got further.
+    fn announced_loss(&self) -> Result<Option<Slot>> {
+        let notices = notice::posted(&self.writer.place)?;
+        let losses =
+            notices.iter().filter_map(|name| notice::loss_of(name)).filter(|it| it.shard == Some(self.shard));
+        Ok(losses.map(|loss| loss.kept.max(self.born_after)).min().filter(|&kept| kept < self.track.slot))
+    }
+
     /// Gives up what the shard has given up, and lets the next reader begin where it can. The feed may reach back only to the slot `oldest`.
     fn rejoin(&mut self, oldest: Option<Slot>) -> Result<()> {
         let (shard, before) = (self.shard, self.track);
-        let (mut after, mut given_up) = (before, None);
+        let (mut after, mut lost_after) = (before, None);
         match (standing(&before, shard, self.born_after, &self.sources)?, oldest) {
             (Standing::Parted { kept, lineage }, _) if kept < before.slot => {
-                let resumed =
-                    head_from(&self.sources, shard, before.slot.next())?.map(|head| head.point.slot);
-                given_up = Some((kept, resumed.map_or_else(|| self.sources.barrier(shard), Ok)?));
+                lost_after = Some(kept);
                 after = Track { slot: kept, time: UnixTime(0), lineage: up_to(&lineage, kept), ..before };
-                tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
             }
             (Standing::Parted { lineage, .. }, None) => after.lineage = up_to(&lineage, before.slot),
             (Standing::Same, None) => return Ok(()),
@@ -251,21 +256,29 @@ impl ShardFollower {
             }
             (standing, oldest) => {
                 if matches!(standing, Standing::Unknown) {
+                    lost_after = self.announced_loss()?;
+                    after = lost_after.map_or(before, |kept| before.cut_back_to(kept));
                     tracing::warn!(
                         "late requests of shard {} will not be settled with anything up to slot {}",
                         shard.0,
-                        before.slot
+                        after.slot
                     );
-                    after.unconfirmed_through = before.slot;
+                    after.unconfirmed_through = after.slot;
                 }
-                let first = oldest.unwrap_or_default().max(before.slot.next());
+                let first = oldest.unwrap_or_default().max(after.slot.next());
                 tracing::warn!(
                     "the archive lacks any changes of shard {} after slot {} and before {first}",
                     shard.0,
-                    before.slot
+                    after.slot
                 );
                 after = after.skipping_to(first);
             }
+        }
+        let mut given_up = None;
+        if let Some(kept) = lost_after {
+            tracing::warn!("shard {} has given up its changes after slot {kept}", shard.0);
+            let resumed = head_from(&self.sources, shard, before.slot.next())?.map(|head| head.point.slot);
+            given_up = Some((kept, resumed.map_or_else(|| self.sources.barrier(shard), Ok)?));
         }
         self.writer.commit(self.term, |manifest| {
             // The shard's own archiver must begin again from the new track.

@@ -61,7 +61,12 @@ pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
         let (changes, coverage) = archive.read(|view| {
             let (coverage, mut changes) = (view.coverage()?, Vec::new());
             for account in account.map_or_else(|| view.accounts_with(id), |it| Ok(vec![it]))? {
-                changes.extend(view.history(account, id, coverage)?.changes);
+                let history = view.history(account, id, coverage)?;
+                // The end of a transfer has a row of its own.
+                let shown = |it: &Change| {
+                    it.end_among(&history.changes).map_or_else(|| history.as_it_stands(it), |_| it.clone())
+                };
+                changes.extend(history.changes.iter().map(shown));
             }
             Ok((changes, coverage))
         })?;

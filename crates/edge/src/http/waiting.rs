@@ -59,9 +59,11 @@ pub async fn look_for_id<T, F: Future<Output = Seen<T>>>(
     if has_it(&found) || coverage.through.time.millis() > id.millis() + USUAL_DELAY_MILLIS {
         return Ok((found, coverage));
     }
-    let present = present_slot(caller, account).await?;
+    // While that shard is down, the archive can still come to have it from another.
+    let present = present_slot(caller, account).await;
+    let end = *present.as_ref().unwrap_or(&Slot::NEVER);
     let take = |found, coverage: Coverage| {
-        (has_it(&found) || coverage.through.slot >= present).then_some((found, coverage))
+        (has_it(&found) || coverage.through.slot >= end).then_some((found, coverage))
     };
-    look_until(look, take).await
+    look_until(look, take).await.map_err(|problem| present.err().unwrap_or(problem))
 }

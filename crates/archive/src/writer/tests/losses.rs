@@ -133,6 +133,19 @@ fn a_backup_with_changes_that_the_archive_has_given_up_leaves_a_gap() {
 }
 
 #[test]
+fn a_small_archive_can_return_to_its_first_cluster_after_many_restores() {
+    let (rig, slots) = rig_with_slots(3);
+    let mut manifest = Manifest::clone(&rig.writer.head());
+    for cluster in 1..20 {
+        let origin = Origin { cluster: ClusterId(cluster), slot: slots[1], settled: slots[0] };
+        cross_restore(&mut manifest, ClusterId(cluster + 1), origin, None).unwrap();
+    }
+    let mut manifest = Manifest::decode("it", &manifest::to_json(&manifest)).unwrap();
+    assert!(manifest.return_to(CLUSTER));
+    assert_eq!(manifest.progress().slot, slots[1]);
+}
+
+#[test]
 fn a_backup_beyond_the_end_of_one_shard_leaves_a_gap_and_the_other_shards_changes() {
     let (rig, slots) = rig_with_slots(30);
     rig.edit(|manifest| manifest.tracks[1].slot = slots[5]);
