@@ -21,9 +21,9 @@ from random import Random
 
 import pyarrow.parquet
 from cluster import Cluster, Stuck, as_options, loopback, until
-from record import FORBIDDEN, INVALID, READ, UNAVAILABLE, UNKNOWN, Request, now
+from record import READ, Request
 from transfer_clients import RING, Clients
-from transfer_promises import CHECKS, DEBIT, TRANSFER, Change, History, forgeries
+from transfer_promises import CHECKS, DEBIT, Change, History, forgeries
 
 SETTINGS = {"log_bytes": "64MiB", "witness_bytes": "128MiB", "id_memory": "256MiB", "account_memory": "32MiB", "feed_bytes": "256MiB",
             "frame_bytes": "128KiB", "reserve_disk": "false", "touch_id_memory": "false", "allow_faults": "true",

@@ -406,7 +406,7 @@ fn a_shard_counts_its_own_choices_by_key_through_a_checkpoint_and_a_split() {
     for key in 100..140 {
         let resolution = Resolution { key: ExceptionKey(key), choice: Choice::Dismiss };
         assert_eq!(
-            shard.ask(&resolution.request(None, id(key), &mut Vec::new()).into()).outcome,
+            shard.ask(&resolution.request(None, id(key.into()), &mut Vec::new()).into()).outcome,
             Outcome::OK
         );
     }

@@ -175,7 +175,7 @@ fn a_request_that_no_version_takes_is_invalid_however_long_the_core_has_been_sil
 }
 
 #[test]
-fn a__a_later_version_takes_is_never_invalid() {
+fn a_request_that_only_a_later_version_takes_is_never_invalid() {
     let (mut sessions, mut message) = (sessions(ConnectionLimits::default()), Outbox::default());
     let asking = Resolving::without_exception(ResolvingMode::LiftFloor, 0);
     message.push(Tag(0), &asking.request(AccountId(1), RequestId(1), &mut Vec::new()));
