@@ -11,7 +11,7 @@ Severity: security. Status: fixed. Date: 2027-01-10.
 **Fix.** A replica applies no such entry, and stops with an error that names the slot. A log or a stored piece of the feed that has one counts as damaged. The check is made where entries are applied, since they reach a log in several ways, and a witness has no ledger to compare them with.
 A link fails once an unfinished message has 64 MiB, which is four times the largest entry.
 
-**Tests.** `testing/fuzz/found/transfer-entry-with-a-wider-scope`, and `a_message_that_never_ends_is_an_error_long_before_its_stated_length`.
+**Tests.** `a_joiner_that_is_sent_an_entry_with_another_shards_bucket_stops_with_an_error`, and `a_message_that_never_ends_is_an_error_long_before_its_stated_length`. The fuzzer's input was the first test, but it passed with the fix taken out, so it no longer reaches the assertion and was removed.
 
 **Cost.** An entry's scope is looked up twice more. That was not timed.
 

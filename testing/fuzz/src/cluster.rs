@@ -77,6 +77,11 @@ pub struct Cluster {
     /// Who made each call that has yet to end, and under which number.
     calls: std::collections::BTreeMap<CallId, (NodeId, CallId)>,
     pub ambush: Option<Ambush>,
+    /// Changes the entries after the first of one range that a joiner is sent. It gets no further one, which would show a fork.
+    forge: Option<fn(&mut Entry)>,
+    has_forged: bool,
+    /// Why nodes have stopped.
+    stops: Vec<String>,
 }
 
 impl Cluster {
@@ -95,6 +100,9 @@ impl Cluster {
             serial: 0,
             calls: Default::default(),
             ambush: None,
+            forge: None,
+            has_forged: false,
+            stops: Vec::new(),
         };
         grid.nodes().iter().for_each(|node| cluster.restart(node));
         let began = (0..100).any(|_| {
@@ -227,7 +235,11 @@ impl Cluster {
                 self.node(me).expect("only a running node acts").handle_applied(now, loan.apply(|| true))
             }
             Action::Discard(_) => {}
-            Action::Stop(_) | Action::Close => _ = self.kill(me),
+            Action::Stop(why) => {
+                self.stops.push(why.to_string());
+                self.kill(me);
+            }
+            Action::Close => _ = self.kill(me),
         }
     }
 
@@ -265,7 +277,16 @@ impl Cluster {
         }
     }
 
-    fn reply(&mut self, routed: CallId, reply: CopyReply) {
+    fn reply(&mut self, routed: CallId, mut reply: CopyReply) {
+        match (self.forge, &reply) {
+            (Some(_), _) if self.has_forged => reply = CopyReply::NotNow,
+            (Some(forge), CopyReply::Entries(honest)) if honest.entries.len() > 1 => {
+                let mut forged = honest.clone();
+                forged.entries[1..].iter_mut().for_each(forge);
+                (reply, self.has_forged) = (with_digests(CopyReply::Entries(forged), &reply), true);
+            }
+            _ => {}
+        }
         let reply = match self.edits_for(Channel::Transfer) {
             Some(edits) => edited_message(&reply, &edits).map(|forged| with_digests(forged, &reply)),
             None => Some(reply),
@@ -321,4 +342,45 @@ fn with_digests(mut forged: CopyReply, honest: &CopyReply) -> CopyReply {
         }
     }
     forged
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{BucketId, Scope};
+
+    use super::*;
+
+    fn claim_one_more_bucket(entry: &mut Entry) {
+        let honest = entry.scope().expect("every entry has a scope");
+        let mut wider = Scope::clone(&honest);
+        wider.buckets.end = BucketId(honest.buckets.end.0 + 1);
+        let (old, mut body) = (honest.to_bytes(), entry.body.to_vec());
+        let place = body.windows(old.len()).rposition(|it| it == old).expect("it was decoded from there");
+        body[place..][..old.len()].copy_from_slice(&wider.to_bytes());
+        entry.body = body.into();
+    }
+
+    #[test]
+    fn a_joiner_that_is_sent_an_entry_with_another_shards_bucket_stops_with_an_error() {
+        let mut cluster = Cluster::serving(Grid::new(3, 2), tuning());
+        let (source, joiner) = (NodeId(0), NodeId(2));
+        assert!([source, joiner].iter().all(|&it| cluster.grid.shard_of(it) == types::ShardId(0)));
+        let run = |cluster: &mut Cluster, requests| {
+            for _ in 0..30 {
+                cluster.submit(source, requests);
+                cluster.run_slot();
+            }
+        };
+        cluster.kill(joiner);
+        run(&mut cluster, 1);
+        cluster.forge = Some(claim_one_more_bucket);
+        cluster.restart(joiner);
+        run(&mut cluster, 0);
+        assert!(matches!(&cluster.stops[..], [why] if why.contains("another shard")), "{:?}", cluster.stops);
+
+        // Nor does its log make it panic when it starts again.
+        cluster.forge = None;
+        cluster.restart(joiner);
+        run(&mut cluster, 0);
+    }
 }
