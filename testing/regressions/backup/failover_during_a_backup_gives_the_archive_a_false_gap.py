@@ -63,7 +63,7 @@ try:
     c.file = new + "/cluster.toml"
     said = words(c.whole().cli("archive", "--after-restore", "--until-now", check=True))
     c.start("archive")
-    spawn("edge0", "edge", "--cluster", c.file, "--identity", c.dir + "/certificates/holders/issuer.pem", "--http", f"127.0.0.1:{c.http()}")
+    spawn("edge0", "edge", "--cluster", c.file, "--identity", new + "/certificates/holders/issuer.pem", "--http", f"127.0.0.1:{c.http()}")
     retry = final("POST", "7/authorizations", {"amount": "300"}, payment)["outcome"]
     reversal = final("POST", "7/reversals", {"id": payment})["outcome"]
     balance = final("GET", "7")["balance"]
