@@ -139,6 +139,8 @@ impl Admission {
         intake: &mut Intake<'_, impl CoreQueues>,
     ) -> Result<(), Outcome> {
         let (caller, mut with_author) = (request.claimed_author(), Vec::new());
+        let mut without_padding = Vec::new();
+        let request = request.without_padding_under(intake.version.rules(), &mut without_padding);
         self.take(group, tag, request.sent_by(&self.holder.name, &mut with_author), caller, intake)
     }
 

@@ -10,7 +10,7 @@ use std::str::FromStr;
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{AccountId, Kind, Malformed, Outcome, Reader, Request, RequestId};
+use crate::{AccountId, Kind, Malformed, Outcome, Reader, Request, RequestId, RulesVersion};
 
 /// One authorization or one presentment of a purchase, written `A01` to `A99` or `P01` to `P99`.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -329,6 +329,24 @@ impl Event {
     }
 }
 
+impl<'a> Request<'a> {
+    /// The same without a [padded digest](Event::padded_in) if these `rules` take none, so that the row is decided as their release
+    /// decides it. Its payload is then kept in `buffer`.
+    #[inline]
+    pub fn without_padding_under(self, rules: RulesVersion, buffer: &'a mut Vec<u8>) -> Self {
+        if rules >= RulesVersion::RELEASE_0_6 || self.kind.base() != Kind::EVENT {
+            return self;
+        }
+        let Some(row) = self.unwrapped().map(|it| it.request).filter(|it| Event::padded_in(it).is_some())
+        else {
+            return self;
+        };
+        let (event, rest) = self.payload.split_at(self.payload.len() - row.payload.len() + Event::BYTES);
+        *buffer = [event, &rest[2 * size_of::<u64>()..]].concat();
+        Self { payload: buffer, ..self }
+    }
+}
+
 /// `rest` is what follows the event in its payload.
 fn padded_digest(rest: &[u8]) -> Option<u64> {
     let &[[0, 0, 0, 0, 0, 0, 0, 0], digest] = rest.as_chunks().0 else { return None };
@@ -421,12 +439,23 @@ mod tests {
             let (event, buffer) = (Event::new(Step::P01, class, 7), &mut Vec::new());
             let request = event.request_digesting(text, AccountId(1), RequestId(2), buffer);
             assert_eq!(Event::parse(&request), Some(event.digesting(text)));
-            let rules = [crate::RulesVersion::RELEASE_0_5, crate::RulesVersion::RELEASE_0_6];
+            let rules = [RulesVersion::RELEASE_0_5, RulesVersion::RELEASE_0_6];
             (Event::padded_in(&request).map(|it| it.digest), rules.map(|it| request.is_valid_under(it)))
         };
         assert_eq!(sent(EventClass::Row, "0741 "), (Some(Event::digest_of(&[b"741 "])), [false, true]));
         assert_eq!(sent(EventClass::Row, "0741"), (None, [true, true]));
         assert_eq!(sent(EventClass::Advice, "0741 ").0, None);
+    }
+
+    #[test]
+    fn a_padded_row_is_passed_on_as_release_0_5_sends_it_until_rules_11_are_in_use() {
+        let (row, names) = (Event::new(Step::P01, EventClass::Row, 7), (AccountId(1), RequestId::new(1, 2)));
+        let annotations = crate::Annotations { merchant: "CAFE", ..crate::Annotations::default() };
+        let [first, second, third, fourth, fifth] = &mut [const { Vec::new() }; 5];
+        let padded = row.request_digesting("74 ", names.0, names.1, first).annotate(&annotations, second);
+        let plain = row.request_digesting("74", names.0, names.1, third).annotate(&annotations, fourth);
+        assert_eq!(padded.without_padding_under(RulesVersion::RELEASE_0_5, fifth), plain);
+        assert_eq!(padded.without_padding_under(RulesVersion::RELEASE_0_6, fifth), padded);
     }
 
     #[test]
