@@ -102,8 +102,18 @@ struct Total<'a> {
     currency: Option<u16>,
     reason: &'a str,
     count: u64,
+    #[serde(serialize_with = "any_sum")]
     purchases: i128,
+    #[serde(serialize_with = "any_sum")]
     refunds: i128,
+}
+
+/// A sum beyond 64 bits is a string, as is any number that a JSON parser would round.
+fn any_sum<S: serde::Serializer>(sum: &i128, serializer: S) -> Result<S::Ok, S::Error> {
+    match i64::try_from(*sum) {
+        Ok(sum) => serializer.serialize_i64(sum),
+        Err(_) => serializer.collect_str(sum),
+    }
 }
 
 pub fn run(args: &Args) -> anyhow::Result<ExitCode> {
