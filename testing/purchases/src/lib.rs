@@ -17,7 +17,7 @@ mod story;
 mod suite;
 mod versions;
 
-pub use resolutions::search_resolutions;
+pub use resolutions::{search_disputes, search_resolutions};
 pub use story::Story;
 pub use suite::{Removal, Totals, run, suites};
 pub use versions::search_versions;

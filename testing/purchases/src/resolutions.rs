@@ -167,8 +167,13 @@ fn disputes() -> Vec<Dispute> {
 
 /// Searches every dispute. One counts as finished if each kind of choice has stood in some state.
 pub fn search_resolutions() -> Totals {
+    search_disputes("")
+}
+
+/// The same for those whose names begin with `name`.
+pub fn search_disputes(name: &str) -> Totals {
     let mut totals = Totals::default();
-    for dispute in &disputes() {
+    for dispute in disputes().iter().filter(|it| it.name.starts_with(name)) {
         let mut search = Search {
             dispute,
             bank: Bank::new(OPENING.cast_unsigned(), RulesVersion::CURRENT),

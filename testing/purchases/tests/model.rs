@@ -1,6 +1,6 @@
 //! The model at bounds that take seconds.
 
-use clockwork_purchases::{Removal, run, search_resolutions, search_versions, suites};
+use clockwork_purchases::{Removal, run, search_disputes, search_resolutions, search_versions, suites};
 use types::planted::{Bug, plant};
 
 #[test]
@@ -23,10 +23,9 @@ fn no_order_of_operators_senders_and_archives_posts_an_exception_twice_or_agains
 fn both_halves_of_the_rule_about_rows_that_are_posted_elsewhere_are_needed() {
     for bug in [Bug::ForgetMovedRow, Bug::MovePaidRow] {
         plant(Some(bug));
-        let breaches = search_resolutions().breaches;
         for dispute in ["a row that overtakes its forced hold", "a row and its advice"] {
-            let breach = format!("{dispute}: it is paid twice");
-            assert!(breaches.iter().any(|it| it.starts_with(&breach)), "with {bug:?}: {breaches:?}");
+            let breaches = search_disputes(dispute).breaches;
+            assert!(breaches.iter().any(|it| it.contains("it is paid twice")), "with {bug:?}: {breaches:?}");
         }
     }
 }
