@@ -194,6 +194,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [doubtful-files](decisions/doubtful-files.md) | Files whose rows are well formed, and yet in doubt |
 | [one-previous-release](decisions/one-previous-release.md) | Serving beside one release, and opening all |
 | [one-reference-is-posted-once](decisions/one-reference-is-posted-once.md) | One reference is posted once |
+| [transfers-after-a-loss](decisions/transfers-after-a-loss.md) | What a transfer's retry does after an accepted loss |
 | [a-moved-row-still-counts](decisions/a-moved-row-still-counts.md) | A row that a person moves still counts in its own purchase |
 | [floor-by-evidence](decisions/floor-by-evidence.md) | When a shard may refuse old purchases for fear of a lost choice |
 | [pause-points](decisions/pause-points.md) | Pause points in the test build |

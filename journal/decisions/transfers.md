@@ -113,7 +113,7 @@ With a pair for each 2 KiB of `account_memory`, a small cluster that `init` had 
 ## What is not done
 
 - Only some hundreds of the simulator's seeds have run with transfers on the final code. Run some thousands.
-- An accepted loss can take a debit or a credit whose other side stands. [`reconcile`](reconcile.md) lists those. If it takes the debit, a retry pays the payee again.
+- An accepted loss can take a debit or a credit whose other side stands. [`reconcile`](reconcile.md) lists those. [A later decision](transfers-after-a-loss.md) keeps a retry from paying the payee again.
 - If an accepted loss also sets a shard's slots back, a new transfer can end as `verdict_lost` without having been delivered. `reconcile` lists that too.
 - A full table of receipts still takes older debts, so with many payers' shards it can pass what `most_bytes` counts.
 - Over HTTP, a transfer to its own payer is `invalid` with status 409, where other bad bodies get 400.

@@ -13,7 +13,8 @@ use std::collections::BTreeMap;
 use client::feed::Change;
 use client::{Decision, Reply};
 use types::{
-    AccountId, Facts, Kind, Late, LateStep, NodeId, Outcome, Position, ProfileKey, Request, RequestId,
+    AccountId, Facts, Instruction, Kind, Late, LateStep, NodeId, Outcome, Position, ProfileKey, Request,
+    RequestId, Slot,
 };
 
 use crate::{Archive, ArchiveError, Confirmed, Result, View};
@@ -94,9 +95,13 @@ impl Archive {
             let settlements =
                 requests.iter().zip(records(view, requests)?).map(|((request, lineage), record)| {
                     let shard = shards[&lineage.position.shard()].as_ref();
-                    shard.map_or(BEHIND, |shard| record.settle(request, lineage, shard))
+                    let mut settlement = shard.map_or(BEHIND, |shard| record.settle(request, lineage, shard));
+                    if let Settlement::Send(late) = &mut settlement {
+                        late.unpaid_through = unpaid_through(view, request)?;
+                    }
+                    Ok(settlement)
                 });
-            Ok(settlements.collect())
+            settlements.collect()
         })
     }
 }
@@ -117,6 +122,19 @@ fn records(view: &View, requests: &[(Request, &Decision)]) -> Result<Vec<Record>
         record.changes.dedup();
     }
     Ok(records)
+}
+
+/// See [`Late::unpaid_through`]. An archive does not know which shard has the payee, so it speaks for all.
+fn unpaid_through(view: &View, request: &Request) -> Result<Slot> {
+    let instruction = request.unwrapped().and_then(|it| Instruction::parse(&it.request));
+    let Some(Instruction::Transfer { to, .. }) = instruction else { return Ok(Slot(0)) };
+    let is_its_payment = |change: &Change| {
+        (change.kind, change.outcome) == (Kind::DELIVER, Outcome::OK)
+            && change.transfer().is_some_and(|it| it.payer == request.account)
+    };
+    let is_paid = view.records_with_deliveries(&[(to, request.id)])?[0].iter().any(is_its_payment);
+    let coverage = view.coverage()?;
+    Ok(if is_paid || coverage.begins_too_late_for(request.id) { Slot(0) } else { coverage.through.slot })
 }
 
 /// Leaves out the changes that the shard may have lost. Returns whether it has kept all.

@@ -43,6 +43,17 @@ impl View<'_> {
     /// For each account and ID, the changes that have that ID or name it as their hold, in the feed's order. Exceptions are not among them.
     /// What was archived before there was an index is found only by its own ID.
     pub fn records(&self, wanted: &[(AccountId, RequestId)]) -> Result<Vec<Vec<Change>>> {
+        let mut records = self.records_with_deliveries(wanted)?;
+        // A transfer's ID is its payer's, and the payee may use the same for a request of its own.
+        records.iter_mut().for_each(|record| record.retain(|change| change.kind != types::Kind::DELIVER));
+        Ok(records)
+    }
+
+    /// The same with the transfers that each account has received under that ID.
+    pub(crate) fn records_with_deliveries(
+        &self,
+        wanted: &[(AccountId, RequestId)],
+    ) -> Result<Vec<Vec<Change>>> {
         let mut order: Vec<(Key, usize)> =
             wanted.iter().map(|&(account, id)| Key::of(account, id)).zip(0..).collect();
         order.sort_unstable();
@@ -56,8 +67,6 @@ impl View<'_> {
             records[index].push(change);
         }
         for record in &mut records {
-            // A transfer's ID is its payer's, and the payee may use the same for a request of its own.
-            record.retain(|change: &Change| change.kind != types::Kind::DELIVER);
             // The index and a run with an earlier format's changes may both have it. Only the index has a reversal's hold.
             record.sort_by_key(|change: &Change| (change.position, change.hold.is_none()));
             record.dedup_by_key(|change| change.position);

@@ -8,7 +8,7 @@
 use crate::feed::Change;
 use crate::{
     Annotations, Applied, Branch, Currency, Event, Fact, Facts, FirstAttempt, Kind, Outcome, Posting, Reader,
-    Request, RequestId, UnixTime,
+    Request, RequestId, Slot, UnixTime,
 };
 
 /// What an archive has under a request's account and ID. It is the start of the payload, after any annotations, of a
@@ -27,6 +27,9 @@ pub struct Late {
     pub cap_day: u64,
     /// The least that is left by the partial reversals which have overtaken this debit, or 0 if there are none.
     pub leaving: u64,
+    /// For a transfer, the slot through which the archive has every shard and shows that the payee has not been paid. It is 0 if the
+    /// archive shows no such thing.
+    pub unpaid_through: Slot,
     /// The purchase that the request is about, and all that the archive has of it.
     pub record: Option<(RequestId, Facts)>,
 }
@@ -47,12 +50,12 @@ const NAMES_BRANCH: u64 = 1 << 63;
 const IS_REVERSED: u8 = 1;
 const HAS_RECORD: u8 = 1 << 3;
 const HAS_LEAVING: u8 = 1 << 7;
-/// The bytes around [`Late::leaving`] and [`Facts::given_back`], which the first version of the gateway protocol has and nothing uses.
-/// The rules before 9 pass over the second of those too, so a sender need not know which rules are in use.
-const AROUND_LEAVING: (usize, usize) = (26, 24);
+/// The bytes around [`Late::unpaid_through`], [`Late::leaving`] and [`Facts::given_back`], which the first version of the gateway protocol has and nothing uses.
+/// Rules that do not know the first or the last of those pass over them too, so a sender need not know which rules are in use.
+const AROUND_LEAVING: (usize, usize) = (18, 24);
 
 impl Late {
-    /// The length of its encoding, without the last two fields. A request that has those is short.
+    /// The length of its encoding, without the last three fields. A request that has those is short.
     pub const BYTES: usize = 42 + Branch::BYTES;
 
     /// The same request, to be decided although its ID is too old. Its payload is kept in `buffer`.
@@ -75,7 +78,7 @@ impl Late {
         let none = Approval { kind: Kind(0), amount: 0, hold: RequestId(0) };
         let Approval { kind, amount, hold } = self.approval.unwrap_or(none);
         let given_back = self.record.as_ref().map_or(0, |(_, facts)| facts.given_back);
-        let has_leaving = self.leaving > 0 || given_back > 0;
+        let has_leaving = self.leaving > 0 || given_back > 0 || self.unpaid_through > Slot(0);
         let flags = (IS_REVERSED * u8::from(self.is_reversed))
             | (HAS_RECORD * u8::from(self.record.is_some()))
             | (HAS_LEAVING * u8::from(has_leaving));
@@ -86,7 +89,7 @@ impl Late {
         out.extend(self.cap_day.to_le_bytes());
         self.branch.encode(out);
         if has_leaving {
-            let amounts = [self.leaving, given_back].map(u64::to_le_bytes);
+            let amounts = [self.unpaid_through.0, self.leaving, given_back].map(u64::to_le_bytes);
             out.extend([&[0; AROUND_LEAVING.0][..], amounts.as_flattened(), &[0; AROUND_LEAVING.1]].concat());
         }
         if let Some((purchase, facts)) = &self.record {
@@ -112,8 +115,9 @@ impl Late {
         };
         let mut given_back = 0;
         if flags & HAS_LEAVING != 0 {
-            (_, late.leaving, given_back, _) = (
+            (_, late.unpaid_through, late.leaving, given_back, _) = (
                 reader.bytes(AROUND_LEAVING.0)?,
+                Slot(reader.u64()?),
                 reader.u64()?,
                 reader.u64()?,
                 reader.bytes(AROUND_LEAVING.1)?,
@@ -248,6 +252,7 @@ impl<'a> LateStep<'a> {
             approval: own.approval(),
             cap_day: own.original().map_or(0, |it| it.cap_day),
             leaving: own.leaving().filter(|_| request.kind.is_debit()).unwrap_or(0),
+            unpaid_through: Slot(0),
             record: purchase.map(|purchase| (purchase, Facts::of(purchase, changes))),
         })
     }

@@ -5,7 +5,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{BucketId, Buckets, Configuration, Malformed, Reader, RulesVersion, ShardId, Slot, Split};
+use crate::{BucketId, Buckets, Configuration, Epoch, Malformed, Reader, RulesVersion, ShardId, Slot, Split};
+
+/// No scope has as many bytes after its splits.
+const SPLIT_BYTES: usize = 14;
 
 /// A shard as of one entry.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -19,23 +22,30 @@ pub struct Scope {
     /// From rules 10 on, [`Configuration::had_unheeded_choices`]. A ledger cannot tell that by itself, as a checkpoint names no rules.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub had_unheeded_choices: bool,
+    /// From rules 11 on, the latest epoch that has ended in an accepted loss. The log cannot show that by itself.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_loss: Option<Epoch>,
 }
 
 impl Scope {
     /// That of the entries of this epoch, if its rules have one.
     pub fn of(configuration: &Configuration) -> Option<Self> {
+        let Configuration { first_old_loss, later_old_losses, ended, .. } = configuration;
+        let all = first_old_loss.iter().chain(later_old_losses).chain(ended);
+        let last_loss = all.filter(|it| it.is_accepted_loss()).map(|it| it.epoch).max();
         (configuration.version.rules() >= RulesVersion::SPLITS).then(|| Self {
             shard: configuration.shard,
             buckets: configuration.buckets(),
             splits: configuration.splits.clone(),
             had_unheeded_choices: configuration.had_unheeded_choices
                 && configuration.version.rules() >= RulesVersion::RELEASE_0_5,
+            last_loss: last_loss.filter(|_| configuration.version.rules() >= RulesVersion::RELEASE_0_6),
         })
     }
 
     /// That of a shard which has always had rules that heed a person's choices.
     pub fn new(shard: ShardId, buckets: Buckets, splits: Vec<Split>) -> Self {
-        Self { shard, buckets, splits, had_unheeded_choices: false }
+        Self { shard, buckets, splits, had_unheeded_choices: false, last_loss: None }
     }
 
     /// The shard that ordered this log's entry in `slot`.
@@ -45,7 +55,7 @@ impl Scope {
     }
 
     /// `shard u16 | first bucket u16 | end u16`, and for each split `parent u16 | child u16 | first bucket u16 | cut u64`.
-    /// A byte of 1 follows if it has had unheeded choices.
+    /// The epoch of any last loss follows as a `u64`, and then a byte of 1 if it has had unheeded choices.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes =
             [self.shard.0, self.buckets.first.0, self.buckets.end.0].map(u16::to_le_bytes).concat();
@@ -53,6 +63,7 @@ impl Scope {
             bytes.extend([parent.0, child.0, first_bucket.0].map(u16::to_le_bytes).as_flattened());
             bytes.extend(cut.0.to_le_bytes());
         }
+        bytes.extend(self.last_loss.iter().flat_map(|it| it.0.to_le_bytes()));
         bytes.extend(self.had_unheeded_choices.then_some(1));
         bytes
     }
@@ -63,7 +74,7 @@ impl Scope {
         let shard = ShardId(reader.u16()?);
         let buckets = Buckets { first: BucketId(reader.u16()?), end: BucketId(reader.u16()?) };
         let mut splits = Vec::new();
-        while !matches!(reader.rest(), [] | [1]) {
+        while reader.rest().len() >= SPLIT_BYTES {
             let (parent, child) = (ShardId(reader.u16()?), ShardId(reader.u16()?));
             splits.push(Split {
                 parent,
@@ -72,7 +83,11 @@ impl Scope {
                 cut: Slot(reader.u64()?),
             });
         }
-        let scope = Self { shard, buckets, splits, had_unheeded_choices: !reader.is_empty() };
+        let last_loss = (reader.rest().len() > 1).then(|| reader.u64().map(Epoch)).transpose()?;
+        if !matches!(reader.rest(), [] | [1]) {
+            return Err(Malformed("a scope has stray bytes at its end"));
+        }
+        let scope = Self { shard, buckets, splits, had_unheeded_choices: !reader.is_empty(), last_loss };
         scope.check().map(|()| scope)
     }
 

@@ -16,6 +16,7 @@ impl State {
         if self.rules >= types::RulesVersion::RELEASE_0_6 && self.accounts.count() == 0 {
             self.settle_fence();
         }
+        self.notice_loss();
         self.sweep(SWEPT_BEFORE_ENTRY, now_millis);
         self.swept_for_room = 0;
         self.accounts.annexes_mut().begin_entry();

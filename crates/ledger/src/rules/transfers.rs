@@ -9,6 +9,7 @@ use types::{Answer, Currency, Debt, Errand, Instruction, Kind, Outcome, Request,
 use super::{Change, Command, State, Valid};
 use crate::idempotency::{Detail, Framed, StoredResponse};
 use crate::trail::{Balances, Moved};
+use crate::transfers::Loss;
 
 impl Valid<'_> {
     /// The transfer that it asks for, as debited in this slot.
@@ -34,6 +35,7 @@ impl State {
         if valid.late.as_ref().and_then(|it| it.approval).is_some_and(|it| it.kind == Kind::TRANSFER) {
             return Err(Outcome::ARCHIVE_BEHIND);
         }
+        self.check_for_lost_debit(&valid)?;
         let debit = self.change_valid(&valid)?;
         let transfer = valid.transfer(debit.framed.slot).expect("it is of that kind");
         if debit.outcome != Outcome::OK {
@@ -46,6 +48,33 @@ impl State {
         match stored.into_iter().find(|it| it.kind == Kind::SETTLE && !Bug::ForgetReturn.is_planted()) {
             Some(end) if end.outcome == Outcome::VERDICT_LOST => Err(Outcome::UNKNOWN),
             end => Ok(end.unwrap_or(debit)),
+        }
+    }
+
+    /// Notes the first entry after an accepted loss.
+    pub(super) fn notice_loss(&mut self) {
+        let Some(epoch) = self.scope.as_ref().and_then(|it| it.last_loss) else { return };
+        if self.transfers.last_loss().is_none_or(|it| it.epoch < epoch) {
+            let slot = self.lineage.newest().unwrap_or_default().first.slot;
+            self.transfers.note_loss(Loss { epoch, slot, millis: self.latest_millis });
+        }
+    }
+
+    /// An accepted loss may have taken the debit of a transfer whose payee has been paid, and only an archive can tell. If the payee has
+    /// been, the books may have been corrected by hand, so not even the debit is made again.
+    fn check_for_lost_debit(&self, valid: &Valid) -> Result<(), Outcome> {
+        let key = &valid.command.key;
+        let Some(loss) = self.transfers.last_loss().filter(|it| key.id.millis() <= it.millis) else {
+            return Ok(());
+        };
+        let recalled = self.idempotency_table.recall(key);
+        match &valid.late {
+            _ if recalled.is_ok_and(|all| all.iter().any(StoredResponse::is_original)) => Ok(()),
+            None => Err(Outcome::TOO_OLD),
+            Some(late) if !self.lineage.has(late.branch) => Err(Outcome::ARCHIVE_BEHIND),
+            Some(late) if late.unpaid_through == Slot(0) => Err(Outcome::UNKNOWN),
+            Some(late) if late.unpaid_through < loss.slot => Err(Outcome::ARCHIVE_BEHIND),
+            Some(_) => Ok(()),
         }
     }
 

@@ -1,7 +1,10 @@
 //! How a checkpoint writes the keys and values of the tables of transfers.
 
-use types::{AccountId, BucketId, Buckets, Currency, Malformed, Outcome, Reader, RequestId, Slot, Transfer};
+use types::{
+    AccountId, BucketId, Buckets, Currency, Epoch, Malformed, Outcome, Reader, RequestId, Slot, Transfer,
+};
 
+use super::Loss;
 use super::rows::Field;
 
 impl Field for () {
@@ -20,6 +23,26 @@ impl<A: Field, B: Field> Field for (A, B) {
 
     fn take(reader: &mut Reader) -> Result<Self, Malformed> {
         Ok((A::take(reader)?, B::take(reader)?))
+    }
+}
+
+impl Field for u64 {
+    fn put(&self, out: &mut Vec<u8>) {
+        out.extend(self.to_le_bytes());
+    }
+
+    fn take(reader: &mut Reader) -> Result<Self, Malformed> {
+        reader.u64()
+    }
+}
+
+impl Field for Loss {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.epoch.0, (self.slot, self.millis)).put(out);
+    }
+
+    fn take(reader: &mut Reader) -> Result<Self, Malformed> {
+        Field::take(reader).map(|(epoch, (slot, millis))| Self { epoch: Epoch(epoch), slot, millis })
     }
 }
 

@@ -9,8 +9,8 @@ mod rows;
 
 use serde::{Deserialize, Serialize};
 use types::{
-    AccountHash, AccountId, BucketId, Buckets, Budgets, Currency, Debt, HashKey, Malformed, Outcome, Reader,
-    Settled, Slot, Transfer,
+    AccountHash, AccountId, BucketId, Buckets, Budgets, Currency, Debt, Epoch, HashKey, Malformed, Outcome,
+    Reader, Settled, Slot, Transfer,
 };
 
 use self::rows::{Rows, Table};
@@ -40,6 +40,17 @@ impl TransferStats {
     }
 }
 
+/// Where a shard has gone on after its last accepted loss, which may have taken the debits of transfers whose payees have been paid.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct Loss {
+    /// The epoch that it has ended, or 0 if that was before a restore.
+    pub epoch: Epoch,
+    /// The first slot after it, by which any such transfer has been delivered.
+    pub slot: Slot,
+    /// The Unix millisecond of that slot, by which any such transfer's ID has been made.
+    pub millis: u64,
+}
+
 /// A shard's tables of transfers. They have the rows of entries that are applied speculatively too.
 pub struct Transfers {
     hash_key: HashKey,
@@ -54,6 +65,7 @@ pub struct Transfers {
     inherited: Rows<(Slot, (Buckets, Buckets)), ()>,
     /// The latest debit that has ever had a receipt.
     newest_receipt: Rows<(), Slot>,
+    last_loss: Rows<(), Loss>,
     snapshot: Snapshot,
 }
 
@@ -117,6 +129,7 @@ impl Transfers {
             forgotten: Rows::new(3),
             newest_receipt: Rows::new(4),
             inherited: Rows::new(5),
+            last_loss: Rows::new(6),
             snapshot: Snapshot::default(),
         }
     }
@@ -127,6 +140,17 @@ impl Transfers {
 
     pub(crate) fn debt(&self, transfer: &Transfer) -> Option<Debt> {
         self.debts.get_key_value(transfer).map(debt_of)
+    }
+
+    pub(crate) fn last_loss(&self) -> Option<Loss> {
+        self.last_loss.get(&()).copied()
+    }
+
+    /// It covers every earlier one too.
+    pub(crate) fn note_loss(&mut self, Loss { epoch, slot, millis }: Loss) {
+        let earlier = self.last_loss().unwrap_or_default();
+        self.last_loss
+            .insert((), Loss { epoch, slot: slot.max(earlier.slot), millis: millis.max(earlier.millis) });
     }
 
     pub(crate) fn has_room_for_debt(&self, transfer: &Transfer, budgets: Budgets) -> bool {
@@ -210,18 +234,19 @@ impl Transfers {
 
 /// What is done to the whole.
 impl Transfers {
-    fn tables(&mut self) -> ([&mut dyn Table; 5], &mut Snapshot) {
+    fn tables(&mut self) -> ([&mut dyn Table; 6], &mut Snapshot) {
         let Self {
             debts,
             receipts,
             forgotten,
             inherited,
             newest_receipt,
+            last_loss,
             snapshot,
             undecided: _,
             hash_key: _,
         } = self;
-        ([debts, receipts, forgotten, newest_receipt, inherited], snapshot)
+        ([debts, receipts, forgotten, newest_receipt, inherited, last_loss], snapshot)
     }
 
     pub(crate) fn undo_step(&mut self, undo_step: UndoStep) {
@@ -235,6 +260,7 @@ impl Transfers {
             + self.forgotten.sum()
             + self.newest_receipt.sum()
             + self.inherited.sum()
+            + self.last_loss.sum()
     }
 
     /// Keeps only the rows of the accounts in `buckets`.
@@ -259,6 +285,7 @@ impl Transfers {
         currency: Option<Currency>,
         wanted: impl Fn(AccountId) -> bool,
     ) {
+        old.last_loss().into_iter().for_each(|it| self.note_loss(Loss { epoch: Epoch(0), ..it }));
         old.inherited.keys().for_each(|&it| self.inherited.insert(it, ()));
         for ((&first, &before), (&end, _)) in old.forgotten.iter().zip(old.forgotten.iter().skip(1)) {
             self.inherited.insert((before, (Buckets { first, end }, payees)), ());

@@ -1,9 +1,10 @@
 //! Money that moves between accounts is conserved: in the answers, and at every slot of the feed (Rule 25).
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use types::feed::Change;
-use types::{AccountId, Instruction, Kind, Outcome, RequestId, Slot};
+use types::{AccountId, Instruction, Kind, Outcome, RequestId, ShardId, Slot};
 
 use super::history::{Attempt, GivenUp, History};
 use crate::failure::{Step, demand};
@@ -51,6 +52,34 @@ impl<'a> Loss<'a> {
         let unknown =
             check::Record { outcome: check::Outcome::UNKNOWN, slot: 0, place: 0, balance: 0, ..record };
         vec![unknown, check::Record { id_low: !unknown.id_low, ..unknown }]
+    }
+}
+
+/// For each shard that has accepted a loss, the latest Unix millisecond that it can have taken for the end of that. Only the archive can
+/// settle a transfer from before then, so it is `too_old` however young its ID is.
+pub struct Resumptions(BTreeMap<ShardId, u64>);
+
+impl Resumptions {
+    /// `accepted` has the moment of each such shard's last loss.
+    pub fn new(accepted: &BTreeMap<ShardId, Duration>, at_nodes: &History, terms: &check::Terms) -> Self {
+        let error = (terms.ledger_time_error + terms.clock_error + terms.wall_lead).as_millis() as u64;
+        let resumed = |(&shard, &at): (&ShardId, &Duration)| {
+            let later = at_nodes.attempts().iter().filter(|it| it.shard == shard && it.sent >= at);
+            let decided = later.filter(|it| it.ask.is_about_transfers() && it.is_decided());
+            let first_ns = decided.map(|it| it.plain_record().answered_ns).min();
+            (shard, first_ns.map_or(u64::MAX, |it| it.div_ceil(1_000_000) + error))
+        };
+        Self(accepted.iter().map(resumed).collect())
+    }
+
+    /// The `history` with each such refusal as `unavailable`, which must have moved nothing too.
+    pub fn apply_to(&self, history: &History) -> History {
+        history.with_outcomes(|attempt| {
+            let is_earlier = self.0.get(&attempt.shard).is_some_and(|&it| attempt.ask.id.millis() <= it);
+            let is_due =
+                is_earlier && (attempt.ask.kind, attempt.outcome) == (Kind::TRANSFER, Outcome::TOO_OLD);
+            if is_due { Outcome::UNAVAILABLE } else { attempt.outcome }
+        })
     }
 }
 

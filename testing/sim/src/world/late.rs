@@ -3,7 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use types::{Answer, LateStep, Outcome, Position, ProfileKey};
+use types::feed::Change;
+use types::{Answer, Kind, LateStep, Outcome, Position, ProfileKey, Slot};
 
 use super::gateways::Purpose;
 use super::streams::Stream;
@@ -60,7 +61,15 @@ impl World {
                 )
             }
             LateStep::Conflict => self.answer_at_gateway(ask, Answer::undecided(Outcome::ID_CONFLICT)),
-            LateStep::Send(late) => {
+            LateStep::Send(mut late) => {
+                let pays_it = |it: &Change| {
+                    (it.kind, it.outcome, it.id) == (Kind::DELIVER, Outcome::OK, ask.id)
+                        && it.transfer().is_some_and(|it| it.payer == ask.account)
+                };
+                // The archive may end within its last slot.
+                if ask.kind == Kind::TRANSFER && !archive.iter().any(pays_it) {
+                    late.unpaid_through = Slot(slot.0 - 1);
+                }
                 let delay = self
                     .streams
                     .of(Stream::Retries)

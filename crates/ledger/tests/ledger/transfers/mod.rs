@@ -243,3 +243,36 @@ fn behind_the_horizon_only_the_record_of_its_end_answers_a_transfer() {
         }
     }
 }
+
+#[test]
+fn a_transfer_from_before_an_accepted_loss_needs_the_word_that_its_payee_is_unpaid() {
+    let mut shard = shard_with(Settings::default());
+    let (kept, lost) = (transfer(1, shard.new_id(), 2, 5), transfer(1, shard.new_id(), 2, 7));
+    shard.ask(&kept);
+    shard.carry_debts();
+    let before = shard.ledger.applied().slot;
+    let scope = types::Scope::new(shard.id, Buckets::ALL, Vec::new());
+    shard.scope = Some(types::Scope { last_loss: Some(shard.epoch), ..scope });
+    (shard.epoch, shard.now_millis) = (types::Epoch(2), shard.now_millis + 10);
+    shard.apply_frames(&[]);
+    shard.now_millis += 1;
+    shard.snapshot(4096);
+    shard.ledger = shard.load().unwrap();
+    let branch = shard.ledger.lineage().newest().unwrap();
+    let word = |unpaid_through| lost.late(types::Late { branch, unpaid_through, ..types::Late::default() });
+    for (ask, outcome) in [
+        (kept, Outcome::OK),
+        (lost.clone(), Outcome::TOO_OLD),
+        (word(Slot(0)), Outcome::UNKNOWN),
+        (word(before), Outcome::ARCHIVE_BEHIND),
+    ] {
+        assert_eq!(shard.ask(&ask).outcome, outcome);
+    }
+    assert_eq!(shard.transfer(1, 2, 1), (Outcome::OK, [94, 106]));
+    assert_eq!(shard.ask(&word(before.next())).outcome, Outcome::IN_TRANSIT);
+    shard.carry_debts();
+    assert_eq!((shard.ask(&lost).outcome, shard.balances()), (Outcome::OK, [87, 113]));
+
+    let never_debited = transfer(1, RequestId::new(crate::support::START_MILLIS, 99), 2, 7);
+    assert_eq!(crate::resharding::restore(shard).ask(&never_debited).outcome, Outcome::TOO_OLD);
+}
