@@ -2,17 +2,15 @@
 //!
 //! A suspended machine wakes with old readings of the other wall clocks, by which new IDs would look like the future's. So a member
 //! whose own wall clock is far ahead of those is in *doubt*, and closes no slot until a fresh reading has borne them out.
-//!
-//! Old readings cannot vouch for a pause either. Slots that were closed by them would have the ledger time of before it, and holds that have
-//! run out would still count. So a member that wakes from a pause of seconds first gives the machines that ran on time to speak.
+//! Old readings cannot vouch for a [`Pause`] either.
 
 use std::time::Duration;
 
-use ledger::Calendar;
 use types::planted::Bug;
 use types::{Clocks, Moment, Steadiness, UnixTime};
 
 use super::hearing::{Hearing, RECENT_FOR};
+use super::pause::Pause;
 use super::slots::Run;
 use super::wall_time::{WallTime, Word};
 use super::{Reading, TOLERANCE};
@@ -20,22 +18,9 @@ use crate::context::Context;
 use crate::{Event, Now, Timing};
 
 /// A node whose own wall clock is further than this ahead of the time that it would log is in doubt.
-const MAX_LAG: Duration = Duration::from_secs(5);
+pub(super) const MAX_LAG: Duration = Duration::from_secs(5);
 /// How often a node that needs the arbiter's clock asks, so that it has the next reading before the last runs out.
 const ASK_EVERY: Duration = Duration::from_millis(500);
-/// If nobody can vouch for a pause, waiting for that prolongs it by one part in this many at most.
-const PAUSE_PER_WAIT: u32 = 10;
-
-/// A pause for which no machines have vouched yet.
-#[derive(Clone, Copy)]
-struct Pause {
-    /// When it stops waiting for them.
-    until: Moment,
-    /// The date when it began, and how long it lasted by the node's own clocks.
-    began: UnixTime,
-    span: Duration,
-}
-
 pub struct Dates {
     steadiness: Steadiness,
     /// Since when it has run with no stall that could be a jump of its clocks, by the monotonic clock.
@@ -93,18 +78,12 @@ impl Dates {
         self.heard().unwrap_or(now.wall)
     }
 
-    pub(super) fn note_pause(&mut self, Hearing { now, cx, .. }: Hearing<'_>, before: Now) {
+    pub(super) fn note_pause(&mut self, hearing: Hearing<'_>, before: Now) {
+        let now = hearing.now;
         if now.since(before) > TOLERANCE {
             self.running_since = now.monotonic;
         }
-        // A jump of the monotonic clock alone does not change the date.
-        let span = now.since(before).min(now.wall - before.wall);
-        let trusts_readings =
-            Bug::WakerGoesByOldReadings.is_planted() || Bug::CarryReadingsForward.is_planted();
-        if span > Calendar::LEAST_GAP && !trusts_readings {
-            let until = cx.awake + (span / PAUSE_PER_WAIT).min(cx.timing.standbys_word);
-            self.pause = self.heard().map(|began| Pause { until, began, span });
-        }
+        self.pause = self.heard().and_then(|began| Pause::between(before, hearing, began)).or(self.pause);
     }
 
     /// Takes stock of what it hears. Returns news of a gap for the operator.
@@ -123,13 +102,9 @@ impl Dates {
             let best = wall.earlier(&words).max_by_key(|&it| time_after(it))?;
             (time_after(best)? - time_after(wall)? > TOLERANCE).then_some(best)
         });
-        self.pause.take_if(|&mut Pause { until, began, span }| {
-            let covers_it = |wall| time_after(wall).is_none_or(|it| began + span - it <= 2 * TOLERANCE);
-            // If the voters have not seen that time pass, its own clocks have jumped.
-            let was_jump = fresh_walls(hearing, ASK_EVERY)
-                .max_by_key(|it| it.time)
-                .is_some_and(|it| it.time < began + span / 2);
-            self.wall.is_some_and(covers_it) || was_jump || cx.awake >= until
+        self.pause.take_if(|pause| {
+            let covers_it = |wall| time_after(wall).is_none_or(|it| pause.is_covered_by(it));
+            self.wall.is_some_and(covers_it) || pause.is_given_up(hearing)
         });
 
         let gap = calendar.and_then(|it| it.gap());
@@ -180,7 +155,7 @@ impl Dates {
     fn is_overruled(&self, hearing: Hearing<'_>, since: Moment) -> bool {
         let Hearing { now, cx, peers, arbiter, .. } = hearing;
         let agrees = |wall: Reading| !self.is_far_behind(now, wall.estimate(now.monotonic).earliest);
-        if fresh_walls(hearing, RECENT_FOR).any(agrees) {
+        if hearing.fresh_voters(RECENT_FOR).any(|(wall, _)| agrees(wall)) {
             return true;
         }
         let has_told_time =
@@ -206,15 +181,6 @@ impl Dates {
         let all_agree = self.wall.is_some_and(|it| it.is_unanimous) && !self.has_gap;
         (self.doubted_at.is_some() || is_alone || !all_agree) && !arbiter.has_told_time_within(now, ASK_EVERY)
     }
-}
-
-/// The voters' clocks that were read during the last call, if that was made within `span`.
-fn fresh_walls(
-    Hearing { now, cx, arbiter, .. }: Hearing<'_>,
-    span: Duration,
-) -> impl Iterator<Item = Reading> {
-    let walls = if arbiter.has_told_time_within(now, span) { arbiter.walls_within(cx, span) } else { &[] };
-    walls.iter().filter(move |&&(machine, _)| arbiter.has_read_in_call(machine)).map(|&(_, wall)| wall)
 }
 
 fn clocks(wall: WallTime, run: Run, is_accepted: bool) -> Clocks {

@@ -46,6 +46,16 @@ impl<'a> Hearing<'a> {
         (self.cx.replicas() | members.witnesses()).with(self.cx.me())
     }
 
+    /// The voters' clocks that were read during the last call, if that was made within `span`, and for how long each has been steady.
+    pub(super) fn fresh_voters(self, span: Duration) -> impl Iterator<Item = (Reading, Duration)> {
+        let Self { now, cx, arbiter, .. } = self;
+        let walls =
+            if arbiter.has_told_time_within(now, span) { arbiter.walls_within(cx, span) } else { &[] };
+        let all = walls.iter().zip(arbiter.latest_clocks());
+        all.filter(|(_, told)| arbiter.has_read_in_call(told.machine))
+            .map(|(&(_, wall), told)| (wall, told.steady_for))
+    }
+
     pub(super) fn walls_of(self, nodes: ReplicaSet) -> impl Iterator<Item = OfMachine> {
         nodes.iter().filter_map(move |node| self.wall_of(node))
     }

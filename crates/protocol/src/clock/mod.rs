@@ -10,6 +10,7 @@
 mod dates;
 pub mod guess;
 mod hearing;
+mod pause;
 mod peer_clock;
 mod slot_clock;
 mod slots;

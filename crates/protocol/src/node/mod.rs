@@ -415,8 +415,8 @@ impl Node {
         if was_paused {
             self.peers.listen_afresh(self.cx.awake);
         }
-        // However patient its peers are, the clocks care about any long stall, and about a suspension.
-        if was_paused || now.since(before) > TOLERANCE.max(timing.slot * 4) {
+        // However patient its peers are, the clocks care about any long stall, and about a suspension that only the wall clock shows.
+        if was_paused || now.since(before).max(now.wall - before.wall) > TOLERANCE.max(timing.slot * 4) {
             self.with_timekeeper(now, |it, hearing| it.note_pause(hearing, before));
         }
     }
