@@ -27,7 +27,7 @@ use self::faults::{State, Weather};
 use super::keeper::{Checks, Draft, Expiry, Keeper, Now};
 use super::moment::Plan;
 use super::reader::Reader;
-use super::records::Header;
+use super::records::{BaseRecord, Header};
 use crate::backup::{BackupError, Place};
 
 const KEEP: Duration = Duration::from_millis(300);
@@ -385,6 +385,7 @@ impl World {
             190..280 => done = self.copy_base(shard),
             280..430 => self.settle(shard),
             430..680 => done = self.follow(shard, one),
+            680..760 => done = self.round(),
             choice => self.cluster.commit(shard, choice % 10 < 7, one),
         }
         done.or_else(|error| if error.may_pass() { Ok(()) } else { Err(error) }).unwrap();
@@ -393,20 +394,26 @@ impl World {
         }
     }
 
+    /// Every thread gets a turn, so that the backup advances and old moments expire.
+    fn round(&mut self) -> Done {
+        for shard in Vec::from_iter(self.cluster.shards.keys().copied()) {
+            self.cluster.commit(shard, false, true);
+            self.follow(shard, true)?;
+            self.settle(shard);
+            self.copy_base(shard)?;
+        }
+        if self.random.random_bool(0.2) {
+            self.look()?;
+            self.publish()?;
+            self.expire()?;
+            self.follower.keeper.close_volumes()?;
+        }
+        Ok(())
+    }
+
     /// So many rounds of a follower that meets no fault.
     fn run_calmly(&mut self, rounds: usize) {
-        for _ in 0..rounds {
-            for shard in Vec::from_iter(self.cluster.shards.keys().copied()) {
-                self.cluster.commit(shard, false, true);
-                self.follow(shard, true).unwrap();
-                self.settle(shard);
-                self.copy_base(shard).unwrap();
-            }
-            if self.random.random_bool(0.2) {
-                self.look().and(self.follower.keeper.close_volumes()).and(self.expire()).unwrap();
-                self.publish().unwrap();
-            }
-        }
+        (0..rounds).for_each(|_| self.round().unwrap());
     }
 
     /// Without faults the backup catches up, whatever has come before.
@@ -510,6 +517,18 @@ fn a_damaged_part_is_not_inherited_and_the_next_base_mends_it() {
     world.promised = promised;
     world.check();
     assert!(!world.promised.is_empty());
+}
+
+#[test]
+fn a_base_stays_for_as_long_as_those_that_would_take_over_are_damaged() {
+    let mut world = aged();
+    let bases = Vec::from_iter(world.follower.keeper.catalog().bases_of(ShardId(0)));
+    let record = |base| BaseRecord::read_from(&world.place, base).unwrap();
+    let own_parts = Vec::from_iter(bases[1..].iter().flat_map(|&base| record(base).files().last()));
+    own_parts.iter().for_each(|part| world.damage(part, false));
+    assert!(!own_parts.is_empty() && !world.promised.is_empty());
+    world.run_calmly(100);
+    assert!(!world.files("index").contains(&Name::Base(bases[0]).to_string()), "it goes in the end");
 }
 
 #[test]
