@@ -50,3 +50,21 @@ A base whose own file is damaged may leave behind parts that it had taken over f
 `admin/src/backup/continuous/simulation` runs the keeper and a restore's reader against a place in memory. Of the writes and removals, 3 % fail and may land later, and 2 % are confirmed and lost. A tenth of the reads are wrong, and
 some stay so for a whole step. It also damages kept files, fills the disk, kills the follower, and has every clock leap, with and without a cold start. The follower's threads and its calls to the cluster are not in it.
 
+CI runs 24 seeds, and `CLOCKWORK_BACKUP_SEEDS=200 cargo test -p clockwork-admin every_reported` runs more. Its first version passed 200 seeds, with 2,635 kills and 12,826 restores. Only 571 bases expired in those, so it now
+gives the follower more turns.
+
+We took single rules out again to see the tests fail. The seeded test failed within four seeds without the kept bases' lists, without reading writes back, and without reading shared parts. A scenario failed without reading
+the base that takes over.
+
+## What it costs
+
+One run each of the dev profile, on a machine that other work had saturated. A follower with `--keep 20s` wrote to a folder during `load --accounts 20000 --gateways 2 --rate 20000 --seconds 40`, and copied five bases.
+The figures are `rchar` and `wchar` from its `/proc/PID/io`.
+
+| | Written | Read |
+| --- | --- | --- |
+| Release 0.5 | 39 MB | 2 MB |
+| With the checks | 35 MB | 201 MB |
+
+Most of that is the scrub, which reads each file about seven times in its life while a tenth of the time suffices. At the peak it does not, and the other reads count most. The log is read back once, which is 105 MB/s
+at 3 million requests a second, and bases twice, which is at most twice as much again. Those figures are computed. The follower's CPU and the age of the latest moment have not been measured again at the peak.

@@ -24,6 +24,8 @@ use folder::Folder;
 use second_try::SecondTries;
 
 const CLAIM: &str = "claim";
+/// [`Place::at`] refuses this name.
+const IN_MEMORY: &str = "memory://";
 /// A read that the disk fails is made again after each of these.
 const PAUSES_AFTER_A_BAD_READ: [Duration; 2] = [Duration::from_millis(20), Duration::from_millis(200)];
 
@@ -148,7 +150,12 @@ impl Place {
 
     /// A bucket in this process's memory, for a test.
     pub fn in_memory() -> Self {
-        Self::of("memory", Kind::Bucket(Arc::new(Bucket::in_memory())))
+        Self::of(IN_MEMORY, Kind::Bucket(Arc::new(Bucket::in_memory())))
+    }
+
+    /// Whether it answers at once, so that threads would only slow its reader down.
+    pub fn is_in_memory(&self) -> bool {
+        self.name == IN_MEMORY
     }
 
     fn of(name: &str, kind: Kind) -> Self {

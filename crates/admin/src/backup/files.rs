@@ -81,13 +81,15 @@ fn read_each<T: Send + 'static>(
     files: Vec<T>,
     read: fn(&Place, T) -> Result<Bytes, BackupError>,
 ) -> impl Iterator<Item = Result<Bytes, BackupError>> {
-    let mut started = files.into_iter().map(move |file| {
-        let place = place.clone();
-        thread::spawn(move || read(&place, file))
-    });
-    let mut in_flight = VecDeque::new();
+    let (mut files, mut in_flight) = (files.into_iter(), VecDeque::new());
     std::iter::from_fn(move || {
-        in_flight.extend(started.by_ref().take(IN_FLIGHT - in_flight.len()));
+        if place.is_in_memory() {
+            return files.next().map(|file| read(place, file));
+        }
+        in_flight.extend(files.by_ref().take(IN_FLIGHT - in_flight.len()).map(|file| {
+            let place = place.clone();
+            thread::spawn(move || read(&place, file))
+        }));
         in_flight.pop_front().map(wait)
     })
 }

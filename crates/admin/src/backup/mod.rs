@@ -31,4 +31,4 @@ pub use manifest::{Manifest, ShardFiles, Summary};
 use place::Place;
 pub use replay::{Backup, Rebuilt};
 pub use take::{Limits, take};
-pub use volumes::entries::decode_segment;
+pub use volumes::entries::{decode_segment, encode_segment};

@@ -372,15 +372,33 @@ fn restored_clusters_whose_slots_happen_to_overlap_refuse_each_others_positions(
     clockwork(&one, &format!("feed --until-now --from {}", read["bookmark"].as_str().unwrap())).exits(1);
 }
 
+/// Adds an entry to a backup of one shard, in which its ledger accepts that it is this `time`.
+fn advance_backup(saved: &std::path::Path, time: UnixTime) {
+    use admin::backup::{Manifest, decode_segment, encode_segment};
+    use types::{Clocks, Entry};
+
+    let mut manifest = Manifest::decode(&fs::read(saved.join("manifest")).unwrap()).unwrap();
+    let (files, path_of) = (&mut manifest.shards[0], |id| saved.join(format!("s0-{id}")));
+    let last =
+        decode_segment(&fs::read(path_of(*files.segments.last().unwrap())).unwrap()).unwrap().pop().unwrap();
+    let mut body = Vec::new();
+    last.scope().iter().for_each(|scope| Entry::push_scope(&mut body, scope));
+    Entry::push_clocks(&mut body, &Clocks::accepted(time));
+    let entry = Entry::new(last.point.digest, last.epoch, manifest.slot.next(), last.slot_time, body.into());
+    (files.end, manifest.slot, manifest.time) = (entry.point, entry.point.slot, time);
+    let segment = encode_segment(&[entry]);
+    files.segments.push(storage::PartId::of(&segment));
+    fs::write(path_of(storage::PartId::of(&segment)), segment).unwrap();
+    fs::write(saved.join("manifest"), manifest.encode()).unwrap();
+}
+
 #[test]
 fn a_restored_cluster_serves_with_clocks_behind_its_backup_and_takes_no_ledger_time_back() {
     let old = Harness::serving();
     old.run("backup --to saved").exits(0);
-    let path = old.path().join("saved/manifest");
-    let manifest = admin::backup::Manifest::decode(&fs::read(&path).unwrap()).unwrap();
     let now = || UnixTime(0) + UNIX_EPOCH.elapsed().unwrap();
     let time = now() + Duration::from_secs(20);
-    fs::write(&path, admin::backup::Manifest { time, ..manifest }.encode()).unwrap();
+    advance_backup(&old.path().join("saved"), time);
     old.run(&format!("restore --from saved --dir new {SMALL}")).exits(0);
     let mut restored = Harness::restored(&old.path().join("new"));
     let credentials = restored.cluster().credentials_for(Role::Operator).unwrap();
