@@ -1,6 +1,6 @@
 # One bad sector in the archive stops all payments
 
-Severity: outage. Status: fixed. Date: 2027-01-10.
+Severity: stall. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test on real processes.
 

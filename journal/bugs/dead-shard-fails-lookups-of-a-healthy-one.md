@@ -1,6 +1,6 @@
 # A dead shard fails lookups of a healthy shard's payment
 
-Severity: outage. Status: fixed. Date: 2027-01-10.
+Severity: stall. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test on real processes.
 

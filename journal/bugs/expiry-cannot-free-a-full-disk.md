@@ -1,6 +1,6 @@
 # An expiry cannot free a full disk
 
-Severity: outage. Status: open. Date: 2027-01-10.
+Severity: stall. Status: open. Date: 2027-01-10.
 
 **Who found it.** An independent test on real processes.
 

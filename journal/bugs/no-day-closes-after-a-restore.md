@@ -1,6 +1,6 @@
 # No day closes after a restore that undoes a leap
 
-Severity: outage of settlement. Status: fixed. Date: 2027-01-10.
+Severity: stall. Status: fixed. Date: 2027-01-10.
 
 **Who found it.** An independent test on real processes.
 
