@@ -162,7 +162,8 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [changelog-of-0.5](changelog-of-0.5.md) | What release 0.5 changed. |
 | [changelog-through-0.4](changelog-through-0.4.md) | What each earlier release changed. |
 | [promises-of-0.1](promises-of-0.1.md) | The first list of promises, P1 to P99, and what changed in them up to release 0.4. |
-| [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that the regression scripts cite. |
+| [promises-of-0.3](promises-of-0.3.md) | What release 0.3 promises, under the numbers that older regression scripts cite. |
+| [promises-of-0.5](promises-of-0.5.md) | What release 0.5 promises, under the same numbers and some new ones. |
 | [cost-of-the-fixes-since-0.3](runs/cost-of-the-fixes-since-0.3.md) | The peak before and after those fixes. |
 | [review-of-changed-tests](runs/review-of-changed-tests.md) | Whether the tests that changed since release 0.3 are as strict as before. |
 | [check-of-tests-memory-names-and-sites](runs/check-of-tests-memory-names-and-sites.md) | Whether a check became weaker in 0.5, and an independent test of faulty memory, host names and lost sites. |

@@ -17,7 +17,7 @@ SECTIONS = {
 STATUSES = ["open", "no fix", "fixed in part", "a stated assumption", "fixed", "closed"]
 INTRODUCTION = """# Bugs since e3b3163
 
-Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [The known issues](../../docs/concepts/known-issues.md) list those that users can still meet,
+Each file says how a bug showed, what caused it, how it was fixed, which test shows it and what the fix cost. [The known issues](../../README.md#known-issues) list those that users can still meet,
 and [early-bugs.md](early-bugs.md) has the older ones. `python3 journal/bugs/index.py` writes this page from the files.
 """
 

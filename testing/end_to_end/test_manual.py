@@ -28,9 +28,15 @@ def test_the_index_of_bugs_is_what_their_files_say():
     assert (folder / "README.md").read_text() == runpy.run_path(str(folder / "index.py"))["index"]()
 
 
-def test_the_readme_counts_the_known_issues():
-    rows = re.findall(r"(?m)^\| (?!Kind|---)", (ROOT / "docs/concepts/known-issues.md").read_text())
-    assert f"[{len(rows)} bugs are open]" in (ROOT / "README.md").read_text()
+def test_the_readme_counts_the_known_issues_and_names_every_expected_failure():
+    readme = (ROOT / "README.md").read_text()
+    issues = readme.partition("## Known issues")[2]
+    rows = re.findall(r"(?m)^\| (?!Kind|---)", issues)
+    assert f"[{len(rows)} bugs are open]" in readme
+    scripts = re.findall(r"(?m)^[^#\s]+", (ROOT / "testing/regressions/expected_to_fail.txt").read_text())
+    scenarios = [it.stem for it in ROOT.glob("testing/sim/scenarios/*.txt") if "\nexpect-failure" in it.read_text()]
+    assert set(re.findall(r"`(\w+/\w+\.py)`", issues)) == set(scripts)
+    assert set(re.findall(r"scenario `([\w-]+)`", issues)) == set(scenarios)
 
 
 def test_every_decision_and_run_is_in_the_journals_index():
