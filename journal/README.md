@@ -201,6 +201,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [pause-points](decisions/pause-points.md) | Pause points in the test build |
 | [quick-ci](decisions/quick-ci.md) | A quicker gate that drops no check |
 | [calendar](decisions/calendar.md) | What must the ledger and the archive do when ledger time is not the wall clocks'? |
+| [gaps-of-each-shard](decisions/gaps-of-each-shard.md) | Whose gap dates a record, and what does a restore do to it? |
 | [continuous-backup](decisions/continuous-backup.md) | How does a backup keep up with the cluster, and restore any moment? |
 | [packages](decisions/packages.md) | What does a user install? |
 | [simulator-without-luck](decisions/simulator-without-luck.md) | The simulator's tests without luck |
