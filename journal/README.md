@@ -203,11 +203,13 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [calendar](decisions/calendar.md) | What must the ledger and the archive do when ledger time is not the wall clocks'? |
 | [gaps-of-each-shard](decisions/gaps-of-each-shard.md) | Whose gap dates a record, and what does a restore do to it? |
 | [continuous-backup](decisions/continuous-backup.md) | How does a backup keep up with the cluster, and restore any moment? |
+| [backup-checks](decisions/backup-checks.md) | When may the follower remove a file, and what may it report? |
 | [packages](decisions/packages.md) | What does a user install? |
 | [simulator-without-luck](decisions/simulator-without-luck.md) | The simulator's tests without luck |
 | [tests-without-luck](decisions/tests-without-luck.md) | Tests on real processes without luck |
 | [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
 | [slot-mark](decisions/slot-mark.md) | How does a cold start know how far the other shards' slots have come? |
+| [eras](decisions/eras.md) | What one rule keeps the order across shards through any pause? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
 | [transfer-speed](decisions/transfer-speed.md) | What limits transfers between two shards? |

@@ -475,7 +475,7 @@ mod tests {
         let old = |added: u8| {
             let it = largest().heartbeat.unwrap();
             let heartbeat = Heartbeat {
-                report: Report { version: Version::PREVIOUS, ..it.report },
+                report: Report { version: Version::CHECKED, ..it.report },
                 steady_seconds: added.into(),
                 pace: added,
                 ..it
