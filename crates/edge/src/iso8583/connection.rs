@@ -31,7 +31,7 @@ const MESSAGE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a caller gets to take its last responses and hang up.
 const CLOSE_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// A blocked card's payment has one of these only if it repeats one from before the block.
+/// A blocked card's payment that takes new money has one of these only if it repeats one from before the block.
 const GIVEN_ONLY_BEFORE_A_BLOCK: [Outcome; 6] = [
     Outcome::OK,
     Outcome::FROZEN,
@@ -203,7 +203,9 @@ fn for_blocked_card(deed: &Deed, decision: Decision) -> Ending {
         deed,
         Deed::Verify(_) | Deed::Apply(Event { class: EventClass::Request, is_refund: false, .. })
     );
-    let hides_balance = !(is_payment && GIVEN_ONLY_BEFORE_A_BLOCK.contains(&outcome));
+    // What a hold covers is approved after the block too, and so may be new.
+    let is_covered = decision.applied().is_some_and(|it| it.held_change <= it.posted_change);
+    let hides_balance = is_covered || !(is_payment && GIVEN_ONLY_BEFORE_A_BLOCK.contains(&outcome));
     Ending { hides_balance, ..Reply::Decided(Decision { outcome, ..decision }).into() }
 }
 
