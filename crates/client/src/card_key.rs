@@ -159,7 +159,16 @@ impl CardKey {
         number: u64,
         read: impl Fn(CardId) -> R,
     ) -> Result<FoundCard, Outcome> {
-        read_all(self.card_ids(number), read).await.map(FoundCard::among)
+        self.read_links(number, read).await.map(FoundCard::among)
+    }
+
+    /// The same, with what each of the number's IDs leads to by itself.
+    pub async fn read_links<R: Future<Output = Reply>>(
+        &self,
+        number: u64,
+        read: impl Fn(CardId) -> R,
+    ) -> Result<Vec<FoundCard>, Outcome> {
+        read_all(self.card_ids(number), read).await
     }
 
     /// Whether the ledger has the fingerprint of any key.

@@ -157,7 +157,9 @@ impl Cards {
     }
 
     async fn find_with(&self, key: &CardKey, caller: &Caller, number: u64) -> Result<FoundCard, Outcome> {
-        let found = key.find(number, |card| read_card(caller, card)).await?;
+        let links = key.read_links(number, |card| read_card(caller, card)).await?;
+        let found = FoundCard::among(links.iter().copied());
+        block_if_in_dispute(&links, caller.client()).await;
         self.state().note(found);
         let is_trusted = if found.link.is_some() {
             self.confirm(key, caller.client()).await;
@@ -218,6 +220,18 @@ impl Cards {
             (state.key, state.fit) = (Arc::new(key), Some(fit));
         }
         is_as_good
+    }
+}
+
+/// Only its number shows that a card's links lead to different accounts. Whoever has one of its IDs, or an older key, reads a single
+/// link, so the block goes into the ledger. That needs an issuer's role, and the next search tries again.
+async fn block_if_in_dispute(links: &[FoundCard], client: &Client) {
+    let linked = || links.iter().filter_map(|it| Some((it.id, it.link?)));
+    if linked().zip(linked().skip(1)).any(|((_, older), (_, newer))| older.account != newer.account) {
+        let unblocked = linked().filter(|(_, link)| !link.is_blocked);
+        for sent in Vec::from_iter(unblocked.map(|(card, _)| client.block_card(card, client.new_id()))) {
+            _ = sent.await;
+        }
     }
 }
 

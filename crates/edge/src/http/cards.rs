@@ -78,7 +78,18 @@ fn cards_of(caller: &Caller) -> Result<&Cards, Problem> {
 }
 
 async fn card_of(caller: &Caller, number: CardNumber) -> Result<Card, Problem> {
-    cards_of(caller)?.find(caller, number.0).await.map(|found| Card(found.id)).map_err(Problem::of)
+    let found = cards_of(caller)?.find(caller, number.0).await.map_err(Problem::of)?;
+    // A payment by ID reads one link, so an ID that has yet to be blocked in the ledger must not get out.
+    if found.link.is_some_and(|it| it.is_blocked)
+        && !find_by_id(caller, found.id).await.map_err(Problem::of)?.is_blocked
+    {
+        return Err(Problem::new(
+            StatusCode::CONFLICT,
+            "this card was unblocked just now, or two keys link it to different accounts; if this answer repeats, \
+             block it with `clockwork card block`, and replace it",
+        ));
+    }
+    Ok(Card(found.id))
 }
 
 async fn ask_about(caller: &Caller, card: Card, id: RequestId, asked: CardRequest) -> Answer {

@@ -10,7 +10,7 @@ use admin::exceptions::UnknownCards;
 use admin::link::register_key;
 use anyhow::{Context, anyhow, bail, ensure};
 use archive::{Archive, Place};
-use client::{CardKey, Client, Options, Reply, wait_for};
+use client::{CardKey, Client, FoundCard, Options, Reply, wait_for};
 use config::Cluster;
 use edge::Order;
 use edge::http::Card;
@@ -224,20 +224,20 @@ fn read_number() -> anyhow::Result<u64> {
     text.parse().ok().context("give the card's number on standard input, in digits alone")
 }
 
-/// The ID of the card with this number, or else the one to link it under.
-fn find_id(
+/// The card with this number.
+fn find_card(
     connection: &Connection,
     key: &CardKey,
     number: u64,
     asked: CardRequest,
-) -> Result<CardId, Outcome> {
+) -> Result<FoundCard, Outcome> {
     let client = || connection.client().ok_or(Outcome::UNAVAILABLE);
     if let CardRequest::Link(_) = asked {
         wait_for(key.register_for(number, &client()?))?;
     }
     let reader = client()?;
     let found = wait_for(key.find(number, |card| reader.read_card(card)))?;
-    Ok(wait_for(key.fit(&client()?))?.vouch_for(found)?.id)
+    wait_for(key.fit(&client()?))?.vouch_for(found)
 }
 
 /// The cards that exceptions name. A card must be linked even while the archive is away.
@@ -256,7 +256,7 @@ impl Named {
         let connect = || self.asking.connect(asked.request(CardId(0), retry.id(), &mut [0; 8]).kind);
         let mut numbered = None;
         let (connection, card) = match self.card {
-            Some(Card(card)) => (connect()?, Ok(card)),
+            Some(Card(card)) => (connect()?, Ok(FoundCard { id: card, link: None })),
             None => {
                 let (key, number) = (self.key.load(&self.asking.cluster.load()?)?, read_number()?);
                 ensure!(
@@ -264,12 +264,12 @@ impl Named {
                     "an account that has its card's number would disclose it"
                 );
                 let connection = connect()?;
-                let card = find_id(&connection, &key, number, asked);
+                let card = find_card(&connection, &key, number, asked);
                 numbered = Some((key, number));
                 (connection, card)
             }
         };
-        let order = Order::about_card(card.unwrap_or(CardId(0)), retry.id(), asked);
+        let order = Order::about_card(card.map_or(CardId(0), |it| it.id), retry.id(), asked);
         if let Err(refusal) = card {
             return Ok(self.asking.print(Receipt { order, reply: Reply::Refused(refusal) }));
         }
@@ -280,7 +280,15 @@ impl Named {
                 return Ok(self.asking.print(read));
             }
         }
-        let receipt = connection.ask(order);
+        let mut receipt = connection.ask(order);
+        // The number's links count together, and the read is of only one.
+        if let (CardRequest::Read, Ok(FoundCard { link: Some(link), .. }), Reply::Decided(read)) =
+            (asked, card, &mut receipt.reply)
+            && link.is_blocked
+        {
+            read.payload.clear();
+            link.encode(&mut read.payload);
+        }
         let is_linked = [Outcome::OK, Outcome::CARD_EXISTS].contains(&receipt.reply.outcome());
         if let (CardRequest::Link(_), true, Some((key, number))) = (asked, is_linked, numbered) {
             let cluster = self.asking.cluster.load()?;
