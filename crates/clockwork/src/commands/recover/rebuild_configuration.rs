@@ -44,16 +44,24 @@ pub fn run(args: &Args) -> anyhow::Result<()> {
     rebuild(args, cluster, &mut arbiter, &known, &lost, excused)?;
     // A parent's configuration may have a child that no replica has told of.
     let (known_now, mut lost) = lost_shards(cluster, &mut arbiter)?;
-    lost.retain(|&shard| !known.ids().contains(shard));
+    lost.retain(|&shard| !known.shards.ids().contains(shard));
     rebuild(args, cluster, &mut arbiter, &known_now, &lost, excused)?;
-    let blank = statuses(cluster).into_iter().filter(|it| !it.is_witness && it.epoch == Epoch(0));
+    let blank = statuses(cluster).0.into_iter().filter(|it| !it.is_witness && it.epoch == Epoch(0));
     Ok(arbiter.rebuild_reservations(blank.map(|it| it.shard).collect())?)
 }
 
-/// Of every replica and witness that answers.
-fn statuses(cluster: &Cluster) -> Vec<Status> {
+/// The shards that the voters and the processes have told of.
+struct Known {
+    shards: Shards,
+    /// These did not answer then, and may have a shard that nobody else knows.
+    unasked: NodeSet,
+}
+
+/// Of every replica and witness that answers, and the processes that do not.
+fn statuses(cluster: &Cluster) -> (Vec<Status>, NodeSet) {
     let reports = survey(cluster.grid.with_disks(), |process| admin::process_status(cluster, process));
-    reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).cloned().collect()
+    let silent = reports.iter().filter(|(_, report)| report.is_err()).map(|&(process, _)| process).collect();
+    (reports.iter().flat_map(|(_, report)| report).flat_map(|it| it.statuses()).cloned().collect(), silent)
 }
 
 /// A parent comes before its children, whose numbers are higher.
@@ -61,7 +69,7 @@ fn rebuild(
     args: &Args,
     cluster: &Cluster,
     arbiter: &mut Arbiter,
-    known: &Shards,
+    Known { shards: known, unasked }: &Known,
     lost: &[ShardId],
     excused: NodeSet,
 ) -> anyhow::Result<()> {
@@ -69,7 +77,7 @@ fn rebuild(
     each_shard(lost, |shard| {
         let parent = known.configuration(shard).and_then(|it| arbiter.last_shown(it.origin()?.parent));
         let first = parent.as_ref().and_then(|it| it.child(shard));
-        let (newest, is_risk) = newest_at_nodes(cluster, shard, first, excused)?;
+        let (newest, is_risk) = newest_at_nodes(cluster, shard, first, excused, *unasked)?;
         // One voter is no quorum, but what it has was stored once.
         let shown =
             arbiter.last_shown(shard).filter(|it| it.epoch >= newest.epoch && !it.is_at_odds_with(&newest));
@@ -95,8 +103,8 @@ fn rebuild(
 }
 
 /// Every shard, and those for which the voters have no quorum, no configuration, or an older one than some node had before they were asked.
-fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> anyhow::Result<(Shards, Vec<ShardId>)> {
-    let statuses = statuses(cluster);
+fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> anyhow::Result<(Known, Vec<ShardId>)> {
+    let (statuses, unasked) = statuses(cluster);
     let is_current = |stored: &Configuration| {
         statuses.iter().all(|it| it.shard != stored.shard || it.epoch <= stored.epoch)
     };
@@ -112,7 +120,7 @@ fn lost_shards(cluster: &Cluster, arbiter: &mut Arbiter) -> anyhow::Result<(Shar
     let stored = arbiter.report_each(known.ids().iter()).into_iter().map(|it| it.ok()?.configuration);
     let lost = known.ids().iter().zip(stored).filter(|(_, stored)| !stored.as_ref().is_some_and(is_current));
     let lost = lost.map(|(shard, _)| shard).collect();
-    Ok((known, lost))
+    Ok((Known { shards: known, unasked }, lost))
 }
 
 /// The newest configuration that the shard's processes have, and whether one that is `excused` may have seen a later one.
@@ -122,8 +130,17 @@ fn newest_at_nodes(
     shard: ShardId,
     first: Option<&Configuration>,
     excused: NodeSet,
+    unasked: NodeSet,
 ) -> anyhow::Result<(Configuration, bool)> {
     let (grid, (mut testimonies, silent)) = (cluster.grid, gather_testimonies(cluster, shard));
+    let late = grid.nodes_of(shard, testimonies.keys().copied().collect()) & unasked;
+    if grid.spares > 0 && !late.is_empty() {
+        bail!(
+            "nothing was changed for shard {}, as {} had not answered at first, and may know of a split; run this again",
+            shard.0,
+            names(cluster, late)
+        );
+    }
     // A replica that still follows the parent has seen no later epoch of the child than the first.
     for testimony in testimonies.values_mut() {
         testimony.configuration = testimony
@@ -131,14 +148,14 @@ fn newest_at_nodes(
             .take()
             .and_then(|it| if it.shard == shard { Some(it) } else { first.cloned() });
     }
-    // A spare that is not involved need not answer, but one that does may have seen the newest epoch.
     let sure = vouching(&testimonies);
     let mut asked = involved(cluster, shard, &testimonies) | sure;
     // Without the word of one that is involved, a later epoch may have had any other process as a member.
     if asked != sure {
-        let unanswered = silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard));
-        asked = asked | unanswered.chain(testimonies.keys().copied()).collect();
+        asked = asked | testimonies.keys().copied().collect();
     }
+    // A process that is not involved needs no folder of this shard, but it must answer: it may have a child that nobody else remembers.
+    asked = asked | silent.iter().filter_map(|&(process, _)| grid.replica_id(process, shard)).collect();
     tell_testimonies(cluster, shard, asked, &testimonies, &silent);
     let excused = asked.filter(|member| excused.contains(grid.node(member, shard)));
     let newest =
