@@ -1,12 +1,13 @@
 //! Asking one shard's replicas in turn, until one of them serves.
 //!
 //! Any of them may have been replaced by a spare. So the processes that could have taken a replica's place are asked too, after
-//! the shard's home nodes.
+//! the shard's home nodes. Once one has been silent, the rest are hailed together, as a silent machine may have many of them.
 
 use std::fmt::Write;
 use std::thread;
 use std::time::{Duration, Instant};
 
+use crossbeam_channel::{Receiver, unbounded};
 use net::{Link, NetError, Terms};
 use tls::Identity;
 use types::feed::{Block, Call, Page, Reply, ShardCall};
@@ -18,6 +19,11 @@ use super::{FeedError, Sources, UNFITTING};
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(20);
 /// A failover is over sooner. Until then the other processes are not asked, as each that is down costs a timeout.
 const SEARCH_AFTER: Duration = Duration::from_secs(1);
+/// A call that took this long to fail has waited for its timeout.
+const SILENCE: Duration = Duration::from_secs(1);
+
+/// The processes that were hailed, in the order in which they answered or failed to. One that is not worth asking has its refusal.
+type Hailed = Receiver<(NodeId, Option<Refusal>)>;
 
 /// Why one replica did not answer a call.
 #[derive(Debug, thiserror::Error)]
@@ -61,23 +67,47 @@ impl Replicas {
     pub fn new(sources: &Sources, shard: ShardId) -> Self {
         // A question that is put only once would never reach the spares that were added since the reader began.
         let sources = sources.successor().unwrap_or_else(|| sources.clone());
-        let Sources { credentials, grid, addresses, .. } = &sources;
-        let (mut order, seen) = (grid.search_order(shard), sources.sightings.of(shard));
+        let (mut order, seen) = (sources.grid.search_order(shard), sources.sightings.of(shard));
         order.sort_by_key(|&process| !seen.contains(process));
-        let replicas = order.into_iter().map(|process| {
-            let identity = Identity::node(credentials.identity().cluster(), *grid, process);
-            let index =
-                process.spare_number().map_or(process.index(), |number| grid.size() + usize::from(number));
-            let link = Link::new(addresses[index].clone(), identity, Terms::FEED, credentials.clone());
-            Source {
-                process,
-                shard,
-                link,
-                splits: sources.splits.clone(),
-                sightings: sources.sightings.clone(),
-            }
-        });
+        let replicas = order.into_iter().map(|process| Source::new(&sources, shard, process));
         Self { shard, replicas: replicas.collect(), sources }
+    }
+
+    /// Asks one of the processes from `index` on, and leaves it in that place. A round calls this for each index in turn.
+    fn ask_next<T>(
+        &mut self,
+        index: usize,
+        hailed: &mut Option<Hailed>,
+        call: Call,
+        open: impl FnOnce(Reply) -> Result<T, Malformed>,
+    ) -> Result<T, Refusal> {
+        if let Some((process, refusal)) = hailed.as_ref().and_then(|it| it.recv().ok()) {
+            let rest = &mut self.replicas[index..];
+            let place = rest.iter().position(|it| it.process == process).expect("each is hailed once");
+            rest[..=place].rotate_right(1);
+            refusal.map_or(Ok(()), Err)?;
+        }
+        let began = Instant::now();
+        let answer = self.replicas[index].ask(call, open);
+        if hailed.is_none() && matches!(answer, Err(Refusal::Unreachable(_))) && began.elapsed() >= SILENCE {
+            *hailed = Some(self.hail(index + 1));
+        }
+        answer
+    }
+
+    /// Each gets a thread and a connection, which end with its answer or its timeout. One that gets no thread is asked last.
+    fn hail(&self, first: usize) -> Hailed {
+        let (sender, hailed) = unbounded();
+        for &Source { process, .. } in &self.replicas[first..] {
+            let (mut source, sender) = (Source::new(&self.sources, self.shard, process), sender.clone());
+            _ = thread::Builder::new().name("feed-search".into()).spawn(move || {
+                let is_final = |it: &Refusal| matches!(it, Refusal::Unreachable(_) | Refusal::NoReplica);
+                let refusal = source.call(Call::CHILDREN).err().filter(is_final);
+                drop(source);
+                _ = sender.send((process, refusal));
+            });
+        }
+        hailed
     }
 
     /// Has each replica answer once. If too few are found, the home nodes and spares that did not answer stand for the rest.
@@ -87,9 +117,12 @@ impl Replicas {
         open: impl Fn(Reply) -> Result<T, Malformed>,
     ) -> Vec<(NodeId, Result<T, Refusal>)> {
         let (grid, mut found, mut silent) = (self.sources.grid, Vec::new(), Vec::new());
-        for source in &mut self.replicas {
+        let (order, mut hailed) = (Vec::from_iter(self.replicas.iter().map(|it| it.process)), None);
+        for index in 0..order.len() {
+            let answer = self.ask_next(index, &mut hailed, call, &open);
+            let source = &self.replicas[index];
             let is_likely = source.process.is_spare() || grid.shard_of(source.process) == self.shard;
-            match source.ask(call, &open) {
+            match answer {
                 Err(Refusal::NoReplica) => {}
                 Err(refusal @ Refusal::Unreachable(_)) => {
                     silent.extend(is_likely.then_some((source.process, Err(refusal))));
@@ -100,6 +133,7 @@ impl Replicas {
                 return found;
             }
         }
+        silent.sort_by_key(|(process, _)| order.iter().position(|it| it == process));
         found.into_iter().chain(silent).take(grid.replicas.into()).collect()
     }
 
@@ -123,12 +157,13 @@ impl Replicas {
         let began = Instant::now();
         loop {
             let (mut refusals, usual) = (Vec::new(), usize::from(self.sources.grid.replicas));
+            let mut hailed = None;
             for index in 0..self.replicas.len() {
                 let has_moved = refusals.iter().any(|refusal| matches!(refusal, Refusal::NoReplica));
                 if index == usual && !has_moved && began.elapsed() < SEARCH_AFTER.min(self.sources.patience) {
                     break;
                 }
-                match self.replicas[index].ask(call, &mut open) {
+                match self.ask_next(index, &mut hailed, call, &mut open) {
                     Ok(opened) => {
                         if index < usual {
                             self.replicas[..usual].rotate_left(index);
@@ -185,6 +220,15 @@ impl Replicas {
 }
 
 impl Source {
+    fn new(sources: &Sources, shard: ShardId, process: NodeId) -> Self {
+        let Sources { credentials, grid, addresses, splits, sightings, .. } = sources;
+        let identity = Identity::node(credentials.identity().cluster(), *grid, process);
+        let index =
+            process.spare_number().map_or(process.index(), |number| grid.size() + usize::from(number));
+        let link = Link::new(addresses[index].clone(), identity, Terms::FEED, credentials.clone());
+        Self { process, shard, link, splits: splits.clone(), sightings: sightings.clone() }
+    }
+
     fn ask<T>(&mut self, call: Call, open: impl FnOnce(Reply) -> Result<T, Malformed>) -> Result<T, Refusal> {
         let reply = match self.call(call)? {
             Reply::Page(page) if Block::unfinished(&page.blocks).is_some() => self.finish_block(page)?,
@@ -221,5 +265,31 @@ impl Source {
             }
             reply => Ok(reply),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+
+    use tls::fixture::{Fixture, GRID};
+    use types::Grid;
+
+    use super::*;
+
+    /// In turn they would take 36 s, and together they take 4 s.
+    #[test]
+    fn many_silent_processes_cost_two_timeouts_and_not_one_each() {
+        let (fixture, silent) = (Fixture::default(), TcpListener::bind("127.0.0.1:0").unwrap());
+        let grid = Grid { spares: 16, ..GRID };
+        let addresses = grid.with_disks().iter().map(|_| silent.local_addr().unwrap());
+        let sources = Sources::new(fixture.credentials("settlement"), grid, addresses).unwrap();
+        let began = Instant::now();
+        let error = sources.with_patience(Duration::ZERO).lineage(ShardId(0)).unwrap_err().to_string();
+        assert!(began.elapsed() < Terms::FEED.timeout * 12);
+        assert!(
+            grid.with_disks().iter().all(|it| error.contains(&format!("{}: ", grid.name(it)))),
+            "{error}"
+        );
     }
 }
