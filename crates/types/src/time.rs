@@ -88,7 +88,13 @@ impl Slot {
     #[must_use]
     pub fn first_after_restore(self, cluster: ClusterId) -> Self {
         // An ID may have been written by hand, and the digest spreads similar ones.
-        Self(self.0.max(1 << 48) + (1 << 40) + (Digest::default().then(&cluster.0.to_le_bytes()).0 >> 14))
+        Self(self.least_after_restore().0 + (Digest::default().then(&cluster.0.to_le_bytes()).0 >> 14))
+    }
+
+    /// The earliest that this can be for any cluster. The cluster of which the backup was taken does not get so far.
+    #[must_use]
+    pub fn least_after_restore(self) -> Self {
+        Self(self.0.max(1 << 48) + (1 << 40))
     }
 }
 

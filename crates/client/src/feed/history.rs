@@ -14,6 +14,22 @@ use super::{BETWEEN_BARRIERS, Bookmark, Cursor, FeedError, HistoryId, Sources, U
 /// A reader fetches ahead of what it has returned, so it keeps many more branches than a lineage has.
 const MOST_BRANCHES: usize = 1 << 14;
 
+/// The changes that one shard has given up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ShardLoss {
+    /// The shard.
+    pub shard: ShardId,
+    /// Its last entry before them.
+    pub kept: Slot,
+}
+
+impl ShardLoss {
+    pub(super) fn list(losses: &[Self], verb: &str) -> String {
+        let clause = |it: &Self| format!("shard {} {verb} changes after slot {}", it.shard.0, it.kept);
+        Vec::from_iter(losses.iter().map(clause)).join(", and ")
+    }
+}
+
 /// The branches that a reader has fetched, by shard. Its clones share them.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Followed(Arc<Mutex<BTreeMap<ShardId, Fetched>>>);
@@ -43,6 +59,10 @@ impl Followed {
         }
         let excess = branches.len().saturating_sub(MOST_BRANCHES);
         branches.drain(..excess);
+    }
+
+    fn shards(&self) -> Vec<ShardId> {
+        self.0.lock().unwrap().keys().copied().collect()
     }
 
     pub(super) fn all_of(&self, shard: ShardId) -> Lineage {
@@ -126,35 +146,126 @@ impl Sources {
         if HistoryId::of(branches.values()) == history {
             return Ok(branches);
         }
+        let mut losses = Vec::new();
         for (&shard, next) in &heads {
-            self.expect_no_loss_around(shard, slot, next)?;
+            losses.extend(self.loss_around(shard, slot, next)?);
         }
-        Err(FeedError::OtherBookmark)
+        Err(if losses.is_empty() { FeedError::OtherBookmark } else { FeedError::MayBeLost { losses, slot } })
     }
 
-    /// Refuses a `slot` that lies between a restore or an accepted loss and the shard's `next` entry. Whoever read that far before
-    /// has changes that were given up, and only then can the shard say since when.
-    fn expect_no_loss_around(&self, shard: ShardId, slot: Slot, next: &BlockHeader) -> Result<(), FeedError> {
+    /// The accepted loss, if `slot` lies between one and the shard's `next` entry. Whoever read that far before has changes that were
+    /// given up, and only then can the shard say since when. A restore in that place is an error, as it concerns all shards.
+    fn loss_around(
+        &self,
+        shard: ShardId,
+        slot: Slot,
+        next: &BlockHeader,
+    ) -> Result<Option<ShardLoss>, FeedError> {
         let (kept, begins_epoch) = (next.after.slot, next.point == next.branch_first);
         if slot == next.point.slot {
-            Ok(())
+            Ok(None)
         } else if self.is_first_since_restore(next) {
-            Err(FeedError::LostInRestore(kept))
-        } else if begins_epoch && is_loss_after(&self.ended(shard)?, kept) {
-            Err(FeedError::MayBeLost { shard, kept, slot })
+            Err(FeedError::of_skipped(slot, kept))
+        } else if begins_epoch {
+            let is_loss = is_loss_after(&self.ended(shard)?, kept).ok_or(FeedError::OtherBookmark)?;
+            Ok(is_loss.then_some(ShardLoss { shard, kept }))
         } else {
-            Ok(())
+            Ok(None)
         }
     }
 
-    /// The error for a reader that has `read` what the shard does not go on from.
-    pub(super) fn explain_parting(&self, shard: ShardId, read: &Lineage) -> Result<FeedError, FeedError> {
-        let kept = read.last_common_slot(&self.lineage(shard)?);
-        Ok(kept.map_or(FeedError::OtherHistory(shard), |kept| FeedError::LostInRecovery { shard, kept }))
+    /// The error for a reader that has `followed` what the shard `parted` does not go on from. The reader ends with it, so it must
+    /// name the other shards' losses too.
+    pub(super) fn explain_parting(
+        &self,
+        parted: ShardId,
+        followed: &Followed,
+    ) -> Result<FeedError, FeedError> {
+        let mut losses = Vec::new();
+        for shard in followed.shards() {
+            let read = followed.all_of(shard);
+            // A shard shows a loss only with its next entry. One that does not serve may be about to accept one.
+            let theirs = match self.barrier(shard).and_then(|_| self.lineage(shard)) {
+                Err(_) if shard != parted => return Ok(FeedError::OtherHistory(parted)),
+                theirs => theirs?,
+            };
+            if shard == parted || have_parted(&read, &theirs) {
+                let Some(kept) = read.last_common_slot(&theirs) else {
+                    return Ok(FeedError::OtherHistory(shard));
+                };
+                losses.push(ShardLoss { shard, kept });
+            }
+        }
+        Ok(FeedError::LostInRecovery(losses))
     }
 }
 
-/// Whether an epoch whose last entry is in slot `kept` is listed as having ended in an accepted loss.
-fn is_loss_after(ended: &[Ended], kept: Slot) -> bool {
-    ended.iter().any(|it| it.cut.slot == kept && it.loss.is_some())
+impl FeedError {
+    /// For a `slot` among those that the restore of a `backup` skipped. Another restored cluster may have begun at an earlier backup, so
+    /// it is not enough for its reader to undo what came after this one.
+    pub(super) fn of_skipped(slot: Slot, backup: Slot) -> Self {
+        if slot < backup.least_after_restore() { Self::LostInRestore(backup) } else { Self::OtherBookmark }
+    }
+}
+
+/// Whether neither log is a beginning of the other.
+fn have_parted(one: &Lineage, other: &Lineage) -> bool {
+    one.newest().zip(other.newest()).is_some_and(|(ours, theirs)| !other.has(ours) && !one.has(theirs))
+}
+
+/// Whether the epoch whose last entry is in slot `kept` ended in an accepted loss. `None` if it may have, and is no longer listed.
+fn is_loss_after(ended: &[Ended], kept: Slot) -> Option<bool> {
+    let losses = || ended.iter().filter(|it| it.loss.is_some()).map(|it| it.cut.slot);
+    let is_known = ended.iter().any(|it| it.cut.slot == kept) || losses().all(|slot| slot > kept);
+    is_known.then(|| losses().any(|slot| slot == kept))
+}
+
+#[cfg(test)]
+mod tests {
+    use types::{ClusterId, Digest, Epoch, Point};
+
+    use super::*;
+
+    fn point(slot: u64) -> Point {
+        Point { slot: Slot(slot), digest: Digest(slot) }
+    }
+
+    #[test]
+    fn only_a_reader_of_the_old_cluster_is_told_that_undoing_is_enough() {
+        let (earlier, backup) = (Slot(1_000), Slot(2_000));
+        assert!(
+            matches!(FeedError::of_skipped(Slot(3_000), backup), FeedError::LostInRestore(it) if it == backup)
+        );
+        let of_sibling = earlier.first_after_restore(ClusterId(7));
+        assert!(matches!(FeedError::of_skipped(of_sibling, backup), FeedError::OtherBookmark));
+    }
+
+    #[test]
+    fn a_replica_that_is_behind_or_ahead_has_not_parted() {
+        let log = |branches: &[(u64, u64)]| -> Lineage {
+            branches
+                .iter()
+                .map(|&(first, through)| Branch { first: point(first), through: Slot(through) })
+                .collect()
+        };
+        let read = log(&[(1, 9), (10, 20)]);
+        let others = [
+            &[(1, 5)][..],
+            &[(1, 9), (10, 25), (30, 40)],
+            &[(1, 9), (10, 15), (30, 40)],
+            &[(1, 9), (30, 40)],
+        ];
+        assert_eq!(others.map(|it| have_parted(&read, &log(it))), [false, false, true, true]);
+    }
+
+    #[test]
+    fn an_epoch_that_is_no_longer_listed_may_have_ended_in_a_loss_if_an_earlier_one_did() {
+        let ended = [(10, Some(types::Loss::Risked)), (30, None)].map(|(slot, loss)| Ended {
+            epoch: Epoch(slot),
+            cut: point(slot),
+            loss,
+        });
+        let answers = [5, 10, 20, 30].map(|kept| is_loss_after(&ended, Slot(kept)));
+        assert_eq!(answers, [Some(false), Some(true), None, Some(false)]);
+    }
 }

@@ -45,6 +45,7 @@ use types::{Grid, Malformed, NodeId, ShardId, Slot};
 
 pub use self::bookmark::{Bookmark, Bookmarks, HistoryId};
 use self::history::Followed;
+pub use self::history::ShardLoss;
 pub use self::merge::{Cursor, FeedRange, Merge, Progress};
 pub use self::reader::FeedReader;
 pub use self::replicas::Refusal;
@@ -81,23 +82,18 @@ pub enum FeedError {
         next = .0.next()
     )]
     BeforeRestore(Slot),
-    /// The position is from after the backup, and comes from the old cluster or from another that was restored.
+    /// The position is from after the backup, and comes from the cluster of which that was taken.
     #[error(
         "that position is not this cluster's, which was restored from a backup at slot {0}; \
          undo what you took from the old feed after that slot, and start again from the oldest position"
     )]
     LostInRestore(Slot),
-    /// A shard no longer has a change that an earlier reader got from it.
+    /// These shards no longer have changes that the reader got from them.
     #[error(
-        "shard {} has lost its changes after slot {kept}, as `recover accept-loss` allowed; undo what you took from them",
-        shard.0
+        "{}, as `recover accept-loss` allowed; undo what you took from them",
+        ShardLoss::list(.0, "has lost its")
     )]
-    LostInRecovery {
-        /// The first shard of which this was found.
-        shard: ShardId,
-        /// Its last entry before the loss.
-        kept: Slot,
-    },
+    LostInRecovery(Vec<ShardLoss>),
     /// The same, but too many epochs have passed to tell how far back the loss goes.
     #[error(
         "shard {} no longer has what was read from it, as after `recover accept-loss`, and cannot tell since when; \
@@ -105,18 +101,15 @@ pub enum FeedError {
         .0.0
     )]
     OtherHistory(ShardId),
-    /// The reader may have got to its position in a history that a shard has given up.
+    /// The reader may have got to its position in a history that shards have given up.
     #[error(
-        "shard {} may have given up changes after slot {kept} by `clockwork recover`, and that position may have been \
-         read before; if so, undo what you took from that shard after slot {kept}; go on from slot {slot} with no place, and \
-         skip the records that you have",
-        shard.0
+        "{} by `clockwork recover`, and that position may have been read before; if so, undo what you took from those \
+         changes; go on from slot {slot} with no place, and skip the records that you have",
+        ShardLoss::list(losses, "may have given up")
     )]
     MayBeLost {
-        /// The first shard of which this was found.
-        shard: ShardId,
-        /// Its last entry before the loss.
-        kept: Slot,
+        /// Every such shard.
+        losses: Vec<ShardLoss>,
         /// The position's slot.
         slot: Slot,
     },
@@ -132,13 +125,14 @@ pub enum FeedError {
     #[error(
         "that position is not this cluster's, or is of a history that `recover accept-loss` has given up; \
          read again from the oldest position, and compare; if this cluster was restored from a backup, also undo what you \
-         took from any other feed after the backup's slot"
+         took from any other feed after the backup's slot, and take what you lack up to it from the archive or the balances"
     )]
     OtherBookmark,
     /// A new reader's slot lies beyond the end of this cluster's log, which is at this slot.
     #[error(
         "that position is not this cluster's, whose log ends at slot {0}; if this one was restored from a backup, \
-         undo what you took from any other feed after the backup's slot, and start again from the oldest position"
+         undo what you took from any other feed after the backup's slot, take what you lack up to it from the archive or \
+         the balances, and start again from the oldest position"
     )]
     BeyondTheEnd(Slot),
     /// The cluster keeps no feed.

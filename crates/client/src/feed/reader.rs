@@ -208,14 +208,14 @@ impl Fetcher {
             });
             let range = range.map_err(|error| self.explain(shard, error))?;
             if let Some(backup) = range.restore_around(*from, sources.credentials.identity().cluster()) {
-                return Err(FeedError::LostInRestore(backup));
+                return Err(FeedError::of_skipped(from.slot, backup));
             }
             if range
                 .branches()
                 .first()
                 .is_some_and(|it| expected.take().is_some_and(|first| first != it.first))
             {
-                return Err(sources.explain_parting(shard, &followed.all_of(shard))?);
+                return Err(sources.explain_parting(shard, followed)?);
             }
             range.splits().iter().try_for_each(|&split| self.shared.follow(split.child, Some(split)))?;
             followed.extend(shard, range.branches());
@@ -240,7 +240,7 @@ impl Fetcher {
             Ok(theirs)
                 if theirs.newest().is_some_and(|it| it.through > newest.through) && !theirs.has(newest) =>
             {
-                sources.explain_parting(shard, &read).unwrap_or(error)
+                self.shared.sources.explain_parting(shard, &self.shared.followed).unwrap_or(error)
             }
             _ => error,
         }
