@@ -261,6 +261,7 @@ impl Process {
 
     fn advance_router_and_replica(&mut self, now: Now, has_time: impl FnMut() -> bool) -> Moment {
         let Some(replica) = self.members.as_mut().and_then(|members| members.replica.as_deref_mut()) else {
+            self.forwarder.forget_replica();
             self.has_drained = self.draining_since.is_some_and(|since| self.has_handed_over(now, since));
             return if self.is_router_dormant() {
                 now.monotonic + self.timing().rest

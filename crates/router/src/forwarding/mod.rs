@@ -549,6 +549,11 @@ impl Forwarder {
         self.follow_splits();
     }
 
+    /// Takes back what the replica in this process has said of itself, now that it has closed. Gateways go on using the router.
+    pub fn forget_replica(&mut self) {
+        (self.cx.time_for_pacers, self.cx.is_setting_clock, self.cx.is_deserted) = (None, false, false);
+    }
+
     /// The slot clocks of the first few members that it hears, in the [order](Grid::rank_of) that all processes share. If
     /// it hears no member, all that it hears, as any may have guessed furthest.
     pub fn slot_clocks(&self) -> impl Iterator<Item = Vote> {
