@@ -21,4 +21,4 @@ A row that comes with other padding than 0.4 had, or with none, is still another
 
 **Tests.** `clearing/reference_from_0_4_with_spaces_is_posted_again.py`, which goes through `migrate`, and `a_padded_reference_that_release_0_4_has_stored_is_repeated_and_never_posted_again`.
 
-**Cost.** A row with a padded reference is 16 bytes longer, and its record is read twice. Until version 18 is in use, a router drops the second digest, so the row is decided as in 0.5, with this bug. `migrate` raises a cluster of 0.4 straight to version 18. A router of 0.5 calls such a row `invalid`, so clients are upgraded after the routers, as edges are. So does a shard in the moment before it changes its rules, and that exception closes when the row is posted.
+**Cost.** A row with a padded reference is 16 bytes longer, and its record is read twice. Until version 18 is in use, a router drops the second digest, so the row is decided as in 0.5, with this bug. Our first version also dropped it while a router had yet to learn the version, which reading showed; the row is now `unavailable` for that moment. `migrate` raises a cluster of 0.4 straight to version 18. A router of 0.5 calls such a row `invalid`, so clients are upgraded after the routers, as edges are. So does a shard in the moment before it changes its rules, and that exception closes when the row is posted.

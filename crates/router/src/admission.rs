@@ -28,6 +28,8 @@ pub struct Intake<'a, Q> {
     ledger_millis: u64,
     /// As far as this router has heard.
     version: Version,
+    /// Whether that has been heard to be in use, and is not only the oldest that can be.
+    is_version_known: bool,
     /// `None` unless the node serves.
     shard_map: Option<ShardMap>,
 }
@@ -43,6 +45,7 @@ impl<'a, Q: CoreQueues> Intake<'a, Q> {
             packer,
             period: Period::at(now, &shared.config),
             ledger_millis: shared.ledger_millis.get(),
+            is_version_known: shared.knows_version_in_use(),
             version: shared.version_in_use(),
         }
     }
@@ -140,7 +143,9 @@ impl Admission {
     ) -> Result<(), Outcome> {
         let (caller, mut with_author) = (request.claimed_author(), Vec::new());
         let mut without_padding = Vec::new();
-        let request = request.without_padding_under(intake.version.rules(), &mut without_padding);
+        // Until it knows, it keeps the row whole, and so has it sent again.
+        let rules = if intake.is_version_known { intake.version } else { Version::CURRENT }.rules();
+        let request = request.without_padding_under(rules, &mut without_padding);
         self.take(group, tag, request.sent_by(&self.holder.name, &mut with_author), caller, intake)
     }
 

@@ -258,8 +258,13 @@ impl Shared {
         Version(self.version_in_use.load(Relaxed)).max(Version::OLDEST)
     }
 
+    /// Whether it has heard of any.
+    pub(crate) fn knows_version_in_use(&self) -> bool {
+        self.version_in_use.load(Relaxed) != 0
+    }
+
     pub(crate) fn raise_version_in_use(&self, version: Version) {
-        if self.version_in_use() < version {
+        if self.version_in_use.load(Relaxed) < version.0 {
             self.version_in_use.store(version.0, Relaxed);
         }
     }
