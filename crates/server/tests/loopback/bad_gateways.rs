@@ -236,8 +236,11 @@ fn invalid_requests_are_refused_before_they_take_any_of_the_in_flight_limit() {
 fn a_router_that_has_yet_to_learn_the_version_in_use_passes_on_only_what_every_version_has() {
     let (node, buffer) = (Node::start(0), &mut Vec::new());
     let mut gateway = Raw::greet(&node);
-    let newest = Exception::new(Event::new(Step::P01, EventClass::Advice, 5), Outcome::NO_SUCH_HOLD);
-    gateway.send(1, newest.request(AccountId(1), RequestId(1), buffer)).unwrap();
+    // Only version 18 has a row with a padded reference.
+    let row = Event::new(Step::P01, EventClass::Row, 5);
+    let padded = row.request_digesting("74 ", AccountId(1), RequestId::new(1, 1), buffer);
+    let euros = types::Annotations { currency: types::Currency::new(978), ..Default::default() };
+    gateway.send(1, padded.annotate(&euros, &mut Vec::new())).unwrap();
     assert_eq!(gateway.answers(1), [(Outcome::UNAVAILABLE, 0)]);
     assert!(node.core().seen.is_empty());
 }
