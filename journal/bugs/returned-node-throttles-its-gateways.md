@@ -10,6 +10,6 @@ Severity: stall. Status: fixed. Date: 2027-01-10.
 
 **Fix.** A process without a replica has its router forget all three.
 
-**Test.** `testing/regressions/membership/node_that_returns_as_a_spare_throttles_its_gateways.py`, which needs a host that carries 60,000 payments a second and so is not in CI.
+**Test.** The scenario `returned-node-forwards-at-full-speed.txt`, and `testing/regressions/membership/node_that_returns_as_a_spare_throttles_its_gateways.py`, which needs a host that carries 60,000 payments a second and so is not in CI.
 
 **Cost.** Whatever is left of such a backlog when the replica closes is sent at full speed.
