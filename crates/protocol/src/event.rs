@@ -98,7 +98,7 @@ pub enum Reason {
     /// Members keep holding up the slots, and a witness is ready to stand in.
     #[error("{0} held up too many slots")]
     Slow(Names),
-    /// Nodes that are no members have been away for `replace_after`.
+    /// Nodes that are no members have been away for `replace_after`, or for as long as the witness can wait.
     #[error("{0} stayed away too long")]
     Overdue(Names),
     /// The disks of these nodes are to count no longer.

@@ -145,6 +145,10 @@ pub struct Timing {
     pub greeting: Duration,
     /// A recruit of a split is no copy. So it is replaced after this short a silence, if another spare is free (5 s).
     pub silent_recruit: Duration,
+    /// What a replacement takes besides its copy: naming the recruit, starting it and admitting it (5 s).
+    pub recruiting: Duration,
+    /// However fast a witness fills, its replica has this long to return from a pause or a restart (5 s).
+    pub least_absence: Duration,
     /// A parent seals for a split only while no recruit's disk is further behind its commits than this (50 ms).
     pub recruit_lag: Duration,
     /// Its requests then wait no longer than this for the recruits' last entries (80 ms).
@@ -278,6 +282,8 @@ impl Timing {
             successor: millis(15_000),
             greeting: rest * 5,
             silent_recruit: hung * 5,
+            recruiting: hung * 5,
+            least_absence: hung * 5,
             recruit_lag: slot * 50,
             recruit_wait: slot * 80,
             arbiter_watch: millis(1_000),

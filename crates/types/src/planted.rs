@@ -591,6 +591,10 @@ pub enum Bug {
     ThinStretchIsEnough,
     /// A shard whose last witness is full names no recruit.
     NoRecruitWhileShort,
+    /// A replica is awaited for all of `replace_after`, however fast the witness fills.
+    WitnessFillsBeforeRecruit,
+    /// The last witness takes all that comes while a recruit copies, until it is full.
+    FloodFillsWitness,
     /// A member that is being cut off says that no spare has room, although it only does not hear them.
     WarnOfSparesWhileCutOff,
     /// Members that have sealed for a joiner stop waiting for it as soon as it says that it is not ready.

@@ -1,8 +1,8 @@
 //! When a node that is away is replaced, and when its disk is given up (Rule 18).
 //!
 //! An eviction may be false, so the shard goes on counting on the evicted node's disk. Time may start a replacement, but may not
-//! end a copy. A node that has been of no use for `replace_after` is *overdue*, and a spare is recruited for its place. It is
-//! *lost* only by an operator's word.
+//! end a copy. A node that has been of no use for `replace_after` is *overdue*, and a spare is recruited for its place. A replica
+//! is overdue sooner if the [witness's log](super::witness_room) would not last. A node is *lost* only by an operator's word.
 //!
 //! A node is judged by its progress. One that is heard may be of as little use as one that is silent.
 
@@ -16,6 +16,7 @@ use crate::Unhealthy;
 use crate::context::Context;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Heard;
+use crate::membership::witness_room::WitnessRoom;
 use crate::transport::datagram::{Report, Standing};
 
 /// A node that has started so often without becoming of use gets no more credit for reading or filling its disk.
@@ -47,6 +48,7 @@ pub struct Absences {
     blocked_at: Option<Moment>,
     /// The same for witnesses that only their stretches keep out, and who those are once that has lasted.
     stranded_witnesses: (Option<Moment>, ReplicaSet),
+    witness_room: WitnessRoom,
 }
 
 impl Absence {
@@ -112,8 +114,8 @@ impl Absences {
         stranded - std::mem::replace(&mut self.stranded, stranded)
     }
 
-    /// Once a slot.
-    pub fn tick(&mut self, cx: &Context, evidence: Evidence<'_>) {
+    /// Once a slot. A recruit would have to copy `state_bytes`.
+    pub fn tick(&mut self, cx: &Context, evidence: Evidence<'_>, state_bytes: u64) {
         let Evidence { configuration, peers, .. } = evidence;
         let elapsed = cx.awake - std::mem::replace(&mut self.counted_at, cx.awake);
         self.forget_who_has_served(configuration);
@@ -137,6 +139,7 @@ impl Absences {
         };
         self.blocked_at = (!in_the_way.is_empty()).then(|| self.blocked_at.unwrap_or(cx.awake));
         let is_urgent = self.blocked_at.is_some_and(|at| cx.since(at) >= cx.timing.hung);
+        let cannot_be_awaited = self.outlasting_the_witness(cx, evidence, state_bytes);
         self.overdue = expected.filter(|node| {
             let heard = peers.heard(node).filter(|heard| is_present(cx, heard));
             let in_touch = heard.filter(|heard| !misses_another_recruit(evidence, node, heard));
@@ -156,6 +159,8 @@ impl Absences {
             let is_in_the_way = is_urgent && in_the_way.replicas().contains(node);
             let limit = if is_in_the_way {
                 cx.timing.hung
+            } else if cannot_be_awaited.contains(node) {
+                cx.timing.least_absence
             } else if heard.is_none() && is_dispensable_recruit(cx, evidence, node) {
                 cx.timing.silent_recruit
             } else {
@@ -165,6 +170,20 @@ impl Absences {
         });
         let is_back = |node: ReplicaId| !node.is_witness() && !self.away.contains_key(&node);
         self.given_up = self.given_up - self.given_up.filter(is_back);
+    }
+
+    /// The retired replicas, if a spare could replace one and must begin now. A recruit keeps its time, as another would start afresh.
+    fn outlasting_the_witness(
+        &mut self,
+        cx: &Context,
+        evidence: Evidence<'_>,
+        state_bytes: u64,
+    ) -> ReplicaSet {
+        let Evidence { configuration, peers, .. } = evidence;
+        let is_due = self.witness_room.is_running_out(cx, evidence, state_bytes)
+            && peers.all_heard().any(|(_, it)| it.report.can_replace);
+        let retired = (configuration.listed() - configuration.member_set()).replicas();
+        retired.filter(|node| is_due && !configuration.recruits.values().any(|&it| it == node))
     }
 
     /// An epoch's members were there when it began. If it has missed an epoch, that may have been anybody.

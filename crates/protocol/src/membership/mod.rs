@@ -21,3 +21,4 @@ mod risk;
 pub(crate) mod slowness;
 pub mod split;
 pub mod trim;
+pub(crate) mod witness_room;

@@ -171,9 +171,9 @@ impl Reconfiguration {
         self.slowness.patience(cx)
     }
 
-    /// Once a slot, for a replica. `late` are the members that it has long been waiting for.
-    pub fn tick(&mut self, cx: &mut Context, evidence: Evidence<'_>, late: ReplicaSet) {
-        self.absences.tick(cx, evidence);
+    /// Once a slot, for a replica. `late` are the members that it has long been waiting for, and a recruit would copy `state_bytes`.
+    pub fn tick(&mut self, cx: &mut Context, evidence: Evidence<'_>, late: ReplicaSet, state_bytes: u64) {
+        self.absences.tick(cx, evidence, state_bytes);
         let throttling = self.slowness.throttling_alone(cx, evidence);
         self.slowness.tick(cx, late | throttling);
         let failing = evidence.peers.with_path(..=Verdict::Failing) & evidence.configuration.member_set();
@@ -225,7 +225,7 @@ impl Reconfiguration {
         self.has_stopped = has_stopped;
     }
 
-    /// The nodes that have been of no use for `replace_after`.
+    /// The nodes that have been of no use for `replace_after`, or for as long as the witness can wait.
     pub fn overdue(&self) -> ReplicaSet {
         self.absences.overdue()
     }

@@ -9,6 +9,7 @@ use types::{Configuration, Ended, Entry, Epoch, Point, ReplicaId, ReplicaSet, Re
 
 use super::{LocalCopy, Node, ShardState};
 use crate::feed::{Coverage, Feed, HANDOVER_READER, Holders, Witnesses};
+use crate::membership::witness_room;
 use crate::ordering::replica::Replica;
 use crate::ordering::sequencer::Batch;
 use crate::transport::datagram::{Report, Standing};
@@ -114,7 +115,10 @@ impl Node {
         };
         let sound =
             self.peers.alive().filter(|it| self.peers.heard(it).is_some_and(|it| is_sound(&it.report)));
+        let is_used_up =
+            |it| self.peers.heard(it).is_some_and(|it| witness_room::is_nearly_used_up(&it.report));
         !members.witnesses().is_empty()
+            && !members.witnesses().iter().any(is_used_up)
             && members.len() >= configuration.settings.min_copies.into()
             && (members - sound).is_empty()
     }

@@ -41,6 +41,7 @@ use crate::membership::duty::Duty;
 use crate::membership::failure_detector::Evidence;
 use crate::membership::peers::Peers;
 use crate::membership::reconfiguration::Reconfiguration;
+use crate::membership::witness_room;
 use crate::ordering::interim;
 use crate::ordering::local_copy::LocalCopy;
 use crate::ordering::open::OpenEpoch;
@@ -515,6 +516,8 @@ impl Node {
             // No copy is missing while a shard splits, so the split waits for payments.
             let heeded = heeded - configuration.split_recruits();
             let mut throttle = replica.throttle();
+            let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
+            throttle.for_members = throttle.for_members.max(witness_room::throttle(evidence));
             for report in heeded.iter().filter_map(|peer| self.peers.report(peer, configuration.epoch)) {
                 let is_member = report.standing.is_member();
                 let asked = if is_member { &mut throttle.for_members } else { &mut throttle.for_joiners };
@@ -573,7 +576,8 @@ impl Node {
             _ => ReplicaSet::EMPTY,
         };
         let evidence = Evidence { configuration, peers: &self.peers, own: &self.report };
-        self.reconfiguration.tick(&mut self.cx, evidence, late);
+        let state_bytes = self.shard_state.replica().map_or(0, |it| it.checkpoints.status().bytes);
+        self.reconfiguration.tick(&mut self.cx, evidence, late, state_bytes);
     }
 
     /// The next thing for the driver to do.

@@ -6,6 +6,7 @@ use types::{Configuration, Epoch, Point, ReplicaSet, Slot};
 
 use super::{CatchUp, LocalCopy, Node, Role, ShardState};
 use crate::membership::failure_detector::Evidence;
+use crate::membership::{keep, witness_room};
 use crate::ordering::replica::Replica;
 use crate::ordering::witness::Witness;
 use crate::transport::datagram::{Report, SomeMembers, Standing, Verdict};
@@ -84,6 +85,10 @@ impl Node {
                         report.standing = Standing::Sealed { durable: log.durable() }
                     }
                     Role::Sealed => report.standing = Standing::Sealing,
+                }
+                if cx.is_witness() {
+                    let floor = self.configuration.as_ref().and_then(|it| keep::floor(it, cx.me()));
+                    report.set_share_of_log_used(floor.map_or(0.0, |_| log.file.fullness()));
                 }
             }
         }
@@ -176,6 +181,12 @@ impl Node {
     /// Totals since the process started.
     pub fn counters(&self) -> &crate::Counters {
         &self.cx.counters
+    }
+
+    fn throttle_for_witness(&self) -> u8 {
+        self.configuration.as_ref().map_or(0, |configuration| {
+            witness_room::throttle(Evidence { configuration, peers: &self.peers, own: &self.report })
+        })
     }
 
     pub(super) fn is_stalled(&self) -> bool {
@@ -276,9 +287,11 @@ impl Node {
             stuck: self.reconfiguration.stuck().filter(|_| !self.is_mute),
             progress,
             log_fullness: log.map_or(0.0, |log| log.file.fullness()),
-            throttle: replica
-                .filter(|_| self.report.standing == Standing::Open)
-                .map_or(self.report.throttle, |it| it.throttle().for_joiners),
+            throttle: match replica.filter(|_| self.report.standing == Standing::Open) {
+                Some(replica) => replica.throttle().for_joiners.max(self.throttle_for_witness()),
+                None if cx.is_witness() => 0,
+                None => self.report.throttle,
+            },
             checkpoint: replica.map(|replica| replica.checkpoints.status()),
             feed_has_gap: self.feed().is_some_and(|feed| feed.gaps.has_gap()),
             feed_unarchived: self.unarchived_share(),

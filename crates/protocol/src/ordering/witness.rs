@@ -23,7 +23,7 @@ use crate::{Event, Fatal};
 /// From this share of the ring on, a witness wants its base moved.
 const HALF_FULL: f64 = 0.5;
 /// From this share on, it asks to be replaced. The rest is for the entries that come before it has been.
-const FULL: f64 = 0.85;
+pub const FULL: f64 = 0.85;
 
 /// Where a stretch begins.
 #[derive(Clone, Copy, PartialEq)]

@@ -123,7 +123,8 @@ pub struct Report {
     pub is_draining: bool,
     /// Whether it knows the shard's replicas to disagree.
     pub has_diverged: bool,
-    /// How many times the sequencers should halve their frames to its shard.
+    /// How many times the sequencers should halve their frames to its shard. A witness leaves that to the replicas, and gives
+    /// the [share of its log](Self::share_of_log_used) here, in 255ths. Release 0.5 gives 0 for a witness, and reads only replicas'.
     pub throttle: u8,
     /// The node that should keep its checkpoint and log for this one.
     pub source: Option<ReplicaId>,
@@ -165,6 +166,18 @@ pub struct Report {
     pub is_cut_off: bool,
     /// The newest version that it knows to be in use. Its process can no longer go back to a program that lacks that.
     pub version: Version,
+}
+
+impl Report {
+    /// The share of its log that a witness has used while it keeps that for a retired replica.
+    pub fn share_of_log_used(&self) -> f64 {
+        f64::from(self.throttle) / f64::from(u8::MAX)
+    }
+
+    /// Sets that share, which is from 0 to 1.
+    pub fn set_share_of_log_used(&mut self, share: f64) {
+        self.throttle = (share * f64::from(u8::MAX)) as u8;
+    }
 }
 
 /// A node's part in an epoch.

@@ -24,6 +24,7 @@ use types::ReplicaSet;
 pub use catch_up::{CatchUp, CatchUpFailure};
 pub use rebuild::{Rebuild, Shortage};
 pub use source::{Source, would_stop_a_copier};
+pub use spare_rate::slowest_copy;
 
 /// The nodes that a joiner may fetch entries from.
 #[derive(Clone, Copy)]

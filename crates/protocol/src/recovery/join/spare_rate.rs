@@ -10,6 +10,7 @@ use std::time::Duration;
 use types::Tuning;
 
 use crate::Timing;
+use crate::context::Context;
 
 /// Any disk and link are taken to have this much to spare. A copy begins at this rate.
 const LEAST_BYTES_PER_S: f64 = (64 << 20) as f64;
@@ -70,12 +71,25 @@ impl SpareRate {
         } else if is_the_limit {
             rate *= AFTER_PROMPT_SLOT;
         }
-        // Many processes on one machine may all be copied at once, so each has been given only a share of the usual rate.
-        let share = tuning.copy_bytes_per_s as f64 / Tuning::default().copy_bytes_per_s as f64;
-        let share = if tuning.is_copy_rate_fixed { 1.0 } else { share.min(1.0) };
-        let least = (LEAST_BYTES_PER_S * share).max(bytes as f64 / timing.longest_copy.as_secs_f64());
-        self.bytes_per_s = Some(rate.max(least));
+        self.bytes_per_s = Some(rate.max(least_rate(timing, tuning, bytes)));
     }
+}
+
+/// How long a copy of so many `bytes` takes if payments leave nothing to spare.
+pub fn slowest_copy(cx: &Context, bytes: u64) -> Duration {
+    let tuning = &cx.config.tuning;
+    let rate = match tuning.is_copy_rate_fixed {
+        true => tuning.copy_bytes_per_s as f64,
+        false => least_rate(&cx.timing, tuning, bytes),
+    };
+    Duration::from_secs_f64(bytes as f64 / rate.max(1.0))
+}
+
+fn least_rate(timing: &Timing, tuning: &Tuning, bytes: u64) -> f64 {
+    // Many processes on one machine may all be copied at once, so each has been given only a share of the usual rate.
+    let share = tuning.copy_bytes_per_s as f64 / Tuning::default().copy_bytes_per_s as f64;
+    let share = if tuning.is_copy_rate_fixed { 1.0 } else { share.min(1.0) };
+    (LEAST_BYTES_PER_S * share).max(bytes as f64 / timing.longest_copy.as_secs_f64())
 }
 
 #[cfg(test)]
