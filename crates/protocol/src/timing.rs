@@ -283,7 +283,7 @@ impl Timing {
             greeting: rest * 5,
             silent_recruit: hung * 5,
             recruiting: hung * 5,
-            least_absence: hung * 5,
+            least_absence: millis(5_000),
             recruit_lag: slot * 50,
             recruit_wait: slot * 80,
             arbiter_watch: millis(1_000),

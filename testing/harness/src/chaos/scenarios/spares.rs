@@ -206,13 +206,14 @@ fn hasty(replicas: u8, shards: u16) -> Setup {
     grid(replicas, shards).set("replace_after_millis", 2_000)
 }
 
-/// With a witness's log that lasts for about two seconds.
+/// With a witness's log that lasts for about two seconds, on a spare that cannot forestall that by replacing the replica.
 fn small_witness() -> Setup {
-    grid(2, 1).with_spares(1).set("frame_bytes", "32 KiB").set("witness_bytes", "8 MiB").at_rate(10_000)
+    let setup = grid(2, 1).with_spares(1).set("spares.spare0.witness_only", true);
+    setup.set("frame_bytes", "32 KiB").set("witness_bytes", "8 MiB").at_rate(10_000)
 }
 
 fn witness_only() -> Setup {
-    small_witness().set("replace_after_millis", 1_000).set("spares.spare0.witness_only", true)
+    small_witness().set("replace_after_millis", 1_000)
 }
 
 /// Freezes these replicas of shard 0 until witnesses stand in, and has requests answered that they know nothing of.
