@@ -15,7 +15,7 @@ Severity: stall. Status: fixed. Date: 2027-01-10.
 
 [The decision](../decisions/replacing-before-the-witness-fills.md) has the options and what is left.
 
-**Tests.** The scenarios `witness-would-fill-before-the-replacement` and `witness-would-fill-during-the-copy` each fail without one of the rules. On real processes, `limits/card_payments_and_one_crash_stop_the_shard.py` now has 0.6 s without a decision, where release 0.5 had 17.6 s on the same busy machine. `limits/flood_after_one_crash_stops_the_shard.py` stages the flood.
+**Tests.** The scenarios `witness-would-fill-before-the-replacement` and `witness-would-fill-during-the-copy` each fail without one of the rules. On real processes, `limits/card_payments_and_one_crash_stop_the_shard.py` now has 0.6 s without a decision, where release 0.5 had 17.6 s on the same busy machine. `limits/flood_after_one_crash_stops_the_shard.py` has 0.5 s in place of 50.5 s, and the spare is a replica 11 s after the crash. In two earlier runs the machine was too busy for a whole flood, so they count for nothing. Both scripts depend on speed, and CI runs only the scenarios.
 
 Two older tests needed a replica that is not replaced. The spare of `witness_fills` is now `witness_only`, and the witness of `only-replica-loses-its-lease` has a larger log.
 
