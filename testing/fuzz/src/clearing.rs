@@ -151,9 +151,18 @@ impl Command {
             });
             let (cap_day, leaving) = (cap_day.into(), leaving.value());
             let record = Some((hold.unwrap_or(id), word.facts()));
-            request =
-                Late { complete_before_millis, branch, is_reversed, approval, cap_day, leaving, record }
-                    .wrap(request, second);
+            let unpaid_through = types::Slot(if is_reversed { 0 } else { leaving });
+            request = Late {
+                complete_before_millis,
+                branch,
+                is_reversed,
+                approval,
+                cap_day,
+                leaving,
+                unpaid_through,
+                record,
+            }
+            .wrap(request, second);
         }
         let payload = edited(request.payload, self.payload_edit.as_slice());
         Request { payload: &payload, ..request }.sent_by("bank", third).encode(out);

@@ -9,7 +9,7 @@ use net::HandshakeQueueLimits;
 use router::ConnectionLimits;
 use types::gateway::{Outbox, Reason, Tag, ToNode, VERSION};
 use types::{
-    AccountId, Annotations, ClusterId, Event, EventClass, Exception, Kind, Late, Outcome, Request, RequestId,
+    AccountId, Annotations, ClusterId, Event, EventClass, Kind, Late, Outcome, Request, RequestId,
     RulesVersion, Step,
 };
 
