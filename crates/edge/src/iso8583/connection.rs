@@ -103,11 +103,7 @@ async fn read_requests(
 /// Release 0.3 took no least part. So the repeat of a message that it decided may get less than the merchant's minor unit.
 async fn decide(mut task: Task, draft: &Draft, caller: &Caller) -> Ending {
     let ending = perform(&task, caller).await;
-    if let Some(lowering) = &task.otherwise
-        && ending.reply.outcome() == Outcome::NOTHING_TO_REVERSE
-    {
-        return Ending { currency: ending.currency, ..perform(lowering, caller).await };
-    } else if !draft.approves_nothing(&ending) {
+    if !draft.approves_nothing(&ending) {
         return ending;
     }
     task.annotations = EncodedAnnotations::new(&Annotations { least_part: 0, ..task.annotations.get() });

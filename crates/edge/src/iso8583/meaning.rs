@@ -61,21 +61,7 @@ pub(super) fn task_of(message: &Message) -> Result<Option<Task>, Objection> {
     let may_be_less = matches!(deed, Deed::Apply(Event { up_to: true, .. }));
     let least_part = if may_be_less { Price::of(message)?.least_part() } else { 0 };
     let annotations = with_reference(message, Annotations { currency, least_part, ..Annotations::default() });
-    let task = Task { card: Some(card), purchase, deed, annotations, otherwise: None };
-    Ok(Some(Task { otherwise: lowering_to_nothing(message, &task).map(Box::new), ..task }))
-}
-
-/// Zeros in field 95 fill that field of a full reversal, which has its original's step. Under a new step they lower the hold by all of
-/// field 4. Only the ledger knows whether the step is new.
-fn lowering_to_nothing(message: &Message, task: &Task) -> Option<Task> {
-    let Deed::Apply(reversal) = task.deed else { return None };
-    let may_be_new = !reversal.step.is_presentment() && reversal.step != Step::A01;
-    message.get(Field::REPLACEMENT).filter(|_| reversal.is_full_reversal() && may_be_new)?;
-    let amount = -Price::of(message).ok()?.billed();
-    let lowering = Event { class: EventClass::Advice, amount, digest: digest(message), ..reversal };
-    let currency = Some(billing_currency(message).ok()??);
-    let annotations = EncodedAnnotations::new(&Annotations { currency, ..task.annotations.get() });
-    Some(Task { deed: Deed::Apply(lowering), annotations, otherwise: None, ..*task })
+    Ok(Some(Task { card: Some(card), purchase, deed, annotations }))
 }
 
 /// The task that shows a person an advice or a reversal which has met `objection`, with as much of it as can be read.
@@ -121,13 +107,7 @@ pub(super) fn report_of(message: &Message, objection: Objection, garbled: Option
         note: format!("{:04}{name}: {objection}", message_type.0),
     };
     let annotations = with_reference(shown, Annotations { currency, ..Annotations::default() });
-    Some(Task {
-        card: card(message).ok(),
-        purchase,
-        deed: Deed::Report(exception),
-        annotations,
-        otherwise: None,
-    })
+    Some(Task { card: card(message).ok(), purchase, deed: Deed::Report(exception), annotations })
 }
 
 /// What tells a message that has neither an ID nor a time of sending from another with its trace number: the local time and date,

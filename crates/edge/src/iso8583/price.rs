@@ -70,11 +70,6 @@ impl Price {
         if self.billed > self.amount { self.billed.div_ceil(self.amount) } else { 0 }
     }
 
-    /// What the cardholder pays without the fees.
-    pub(super) fn billed(self) -> i64 {
-        self.billed.cast_signed()
-    }
-
     pub(super) fn amount(self) -> u64 {
         self.amount
     }

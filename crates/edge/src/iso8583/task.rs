@@ -18,8 +18,6 @@ pub struct Task {
     pub deed: Deed,
     /// The currency and the reference.
     pub annotations: EncodedAnnotations,
-    /// What a reversal means instead, if its step has nothing to reverse.
-    pub otherwise: Option<Box<Task>>,
 }
 
 /// What to do on an account.
