@@ -4,7 +4,7 @@
 //! for what it refuses itself. These are the refusals that it does not see, or cannot know to be final.
 
 use client::{Outcome, Reply};
-use types::{Event, EventClass, Exception};
+use types::{Event, EventClass, Exception, RulesVersion};
 
 use crate::Order;
 use crate::caller::Caller;
@@ -22,7 +22,12 @@ pub(crate) fn for_refusal(event: &Event, refusal: Outcome) -> Option<Exception> 
 pub(crate) fn send(caller: &Caller, order: Order) -> impl Future<Output = (Order, Reply)> + use<> {
     let (reply, caller) = (caller.send(order.request()), caller.clone());
     async move {
-        let reply = reply.await;
+        let mut reply = reply.await;
+        if reply.outcome() == Outcome::INVALID
+            && let Some(row) = as_release_0_5_sends(&order)
+        {
+            reply = caller.send(row.request()).await;
+        }
         let Some((request, annotations)) = order.request().split() else { return (order, reply) };
         let event = Event::parse(&request);
         if event.is_some_and(|it| it.is_exception(reply.outcome())) {
@@ -37,6 +42,13 @@ pub(crate) fn send(caller: &Caller, order: Order) -> impl Future<Output = (Order
         };
         (order, reply)
     }
+}
+
+/// A row without its padded digest, if it has one. A router of release 0.5 calls that invalid, and a gateway is not told its router's release.
+fn as_release_0_5_sends(order: &Order) -> Option<Order> {
+    let (request, buffer) = (order.request(), &mut Vec::new());
+    let row = request.without_padding_under(RulesVersion::RELEASE_0_5, buffer);
+    (row != request).then(|| Order::copy_of(row))
 }
 
 /// Returns the refusal that its sender is to get. That is `reason` only once the exception is in the feed, and until then
