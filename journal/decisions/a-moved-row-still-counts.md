@@ -26,7 +26,7 @@ The model had missed all four. Its disputes had no advice, no hold that came lat
 
 ## The rule
 
-After the move, a message of the row's step is an `id_conflict`, unless that step has a row of its own. So is a plain hold under the row's ID. A capture or a posting is checked as if the record had the row.
+After the move, a message of the row's step is an `id_conflict`, unless that step has a row of its own. So is a plain hold or [authorization](../bugs/moved-row-is-paid-again-by-an-authorization.md) under the row's ID. A capture or a posting is checked as if the record had the row.
 
 Before the move, the choice is declined if a message of the row's step has posted money, or if the record has an unmatched capture of the row's amount and the row would leave the purchase.
 

@@ -49,8 +49,9 @@ impl State {
                 _ => return Err(Outcome::ID_CONFLICT),
             }
         }
-        // It would be too late beside such a row, and nothing would end it.
-        if kind.opens_hold() && !self.rows_moved_out_of(valid, id).is_empty() {
+        // Beside such a row an authorization would pay again. A hold would be too late, and nothing would end it.
+        let is_authorization = matches!(kind, Kind::AUTHORIZE | Kind::AUTHORIZE_UP_TO);
+        if (kind.opens_hold() || is_authorization) && !self.rows_moved_out_of(valid, id).is_empty() {
             return Err(Outcome::ID_CONFLICT);
         }
         let hold = match kind {

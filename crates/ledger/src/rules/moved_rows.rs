@@ -4,9 +4,10 @@
 
 use cards::Record;
 use types::planted::Bug;
-use types::{Choice, Event, EventClass, Outcome, RequestId, Resolving, RulesVersion};
+use types::{Choice, Event, EventClass, Outcome, Request, RequestId, Resolving, RulesVersion};
 
-use super::{State, Valid};
+use super::{Command, State, Valid};
+use crate::idempotency::Note;
 
 impl State {
     /// Each row that was sent under `purchase` and is posted elsewhere, with the ID that it is posted under.
@@ -26,6 +27,21 @@ impl State {
     /// Whether a new event of the request's purchase is a message about the payment of such a row.
     pub(super) fn is_paid_by_a_moved_row(&self, valid: &Valid, record: &Record, event: &Event) -> bool {
         self.moved_rows(valid, valid.command.request.id).any(|(row, _)| record.would_pay_again(event, &row))
+    }
+
+    /// Files an empty note under the purchase whose row is to be posted under the ID `to`. The short way and the runs read no resolutions,
+    /// but take no ID that has anything under it, or is forgotten.
+    pub(super) fn note_move(&mut self, own: &Valid, row: &Event, to: RequestId) -> Result<(), Outcome> {
+        let Command { request: Request { account, id, .. }, key, .. } = own.command;
+        let moves = self.rules >= RulesVersion::RELEASE_0_6 && row.class == EventClass::Row && to != id;
+        if !moves || !self.is_timely(account, id) {
+            return Ok(());
+        }
+        let note = (RequestId::default(), Note::Decided(None, 0, 0));
+        match self.idempotency_table.note(&self.hash_key, &key, note, own.framed, own.now_millis) {
+            Err(Outcome::TOO_OLD) => Ok(()),
+            noted => noted,
+        }
     }
 
     /// Declines to move a row whose payment its own `record` has posted already.

@@ -191,6 +191,9 @@ impl State {
                 let request = self.remedy_for(&own, annotations, resolving, remedy, record.as_ref())?;
                 let record = record.unwrap_or_else(|| Record::under(own.rules, Facts::default()));
                 self.check_remedy(&own, &record, resolving, remedy)?;
+                if note == 0 {
+                    self.note_move(&own, &event, remedy.0)?;
+                }
                 let decided = self.apply_remedy(valid, resolving, request)?;
                 ending = Ending::Remedy(decided);
                 // An event counts although its hold has found no room.

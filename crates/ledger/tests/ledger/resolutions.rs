@@ -555,3 +555,15 @@ fn a_padded_reference_that_release_0_4_has_stored_is_repeated_and_never_posted_a
         assert!(matches!(step, LateStep::Answered { change, .. } if change.balance == first.balance));
     }
 }
+
+#[test]
+fn an_authorization_under_the_id_of_a_moved_row_pays_nothing_by_any_way() {
+    for (kind, before) in [(Kind::AUTHORIZE, 0), (Kind::AUTHORIZE, 40), (Kind::AUTHORIZE_UP_TO, 0)] {
+        let shard = &mut shard(Settings::default(), 2);
+        assert_eq!(shard.ask(&choose(1, id(1), row(7), Choice::New(id(2)))).balance, 93);
+        let others = (0..before).map(|number| Ask::new(Kind::AUTHORIZE, 2, id(100 + number), 1));
+        let asks = Vec::from_iter(others.chain([Ask::new(kind, 1, id(1), 7)]));
+        assert_eq!(shard.apply_frames(&[&asks]).last().unwrap().outcome, Outcome::ID_CONFLICT);
+        assert_eq!(shard.send(Kind::AUTHORIZE, 1, id(3), 1), (Outcome::OK, 92));
+    }
+}
