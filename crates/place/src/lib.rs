@@ -206,6 +206,11 @@ impl Place {
         self.either("use", 0, Folder::begin_writing, async |_| Ok(()))
     }
 
+    /// Whether it is a folder, where another disk can be mounted.
+    pub fn is_folder(&self) -> bool {
+        matches!(self.kind, Kind::Folder(_))
+    }
+
     /// Whether its path leads to another folder than the one that this writer began in, or to none.
     pub fn has_moved(&self) -> Result<bool> {
         self.either("use", 0, Folder::has_moved, async |_| Ok(false))

@@ -4,9 +4,10 @@ use std::thread;
 use std::time::{Duration, Instant};
 
 use server::PEER_TERMS;
-use types::{Point, ShardId};
+use types::{Point, ShardId, Slot};
 
 use super::{BETWEEN_LOOKS, Run, Trouble};
+use crate::backup::continuous::keeper::Refetched;
 use crate::backup::take::BackupSources;
 use crate::backup::{BackupError, Limits};
 
@@ -74,6 +75,26 @@ impl<'a> Source<'a> {
                 Err(_) => thread::sleep(BETWEEN_LOOKS),
             }
         }
+    }
+
+    /// The entries `after` one slot, at least up to the `last`, from any replica that has them. It does not outwait an outage.
+    pub fn refetch(&mut self, mut after: Slot, last: Slot) -> Refetched {
+        let (mut entries, mut refusals) = (Vec::new(), 0);
+        while after < last {
+            let Ok(range) = self.replicas.entries_after(after, Slot(0)) else { return Refetched::NoAnswer };
+            let Some(range) = range else {
+                refusals += 1;
+                if refusals >= self.replicas.count() {
+                    return Refetched::Gone;
+                }
+                self.replicas.turn_to_next();
+                continue;
+            };
+            let Some(end) = range.entries.last() else { return Refetched::NoAnswer };
+            after = end.point.slot;
+            entries.extend(range.entries);
+        }
+        Refetched::Entries(entries)
     }
 
     /// Reads twice as fast from now on, and returns that rate.

@@ -6,8 +6,9 @@ use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use types::{Slot, UnixTime};
 
+use super::source::Source;
 use super::{BETWEEN_LOOKS, Run, Trouble};
-use crate::backup::continuous::keeper::{Checks, Expiry, Now};
+use crate::backup::continuous::keeper::{Checks, Expiry, Mending, Now};
 use crate::backup::{BackupError, Place};
 
 const BETWEEN_ROUNDS: Duration = Duration::from_secs(1);
@@ -61,6 +62,9 @@ pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
     let mut rounds = Chore::resting(|_, _| BETWEEN_ROUNDS);
     let mut looking =
         Chore::resting(|took, is_done| BETWEEN_CHECKS.max(took * REST_AFTER_A_CHECK) * u32::from(is_done));
+    let (mut mending, mut refetching) =
+        (Mending::default(), Chore::resting(|took, _| took * REST_AFTER_A_CHECK));
+    let refetch = |shard, after, last| Source::of(run, shard, u64::MAX).refetch(after, last);
     let mut scrubbing = Chore::resting(|took, _| took * REST_AFTER_A_CHECK);
     // With keys that may not delete, these would otherwise read the same files without a pause.
     let removing = || Chore::resting(|took, is_done| took * if is_done { 0 } else { REST_AFTER_A_CHECK });
@@ -73,6 +77,7 @@ pub(super) fn keep_up(run: &Run) -> Result<(), BackupError> {
             continue;
         }
         looking.when_due(|| checks.look(keeper, wall_clock()))?;
+        refetching.when_due(|| mending.run(keeper, refetch))?;
         // An archive that is out of reach is likely to be falling behind, so the end that was last seen stands.
         match archive.when_due(|| Ok(end_of_archive(run)))? {
             Some(Ok(end)) => *keeper.archived.lock().unwrap() = end,

@@ -7,6 +7,7 @@
 
 mod checks;
 mod draft;
+mod mending;
 mod removal;
 
 use std::collections::BTreeSet;
@@ -25,6 +26,7 @@ use volumes::tail::Tail;
 
 pub use self::checks::Checks;
 pub use self::draft::Draft;
+pub use self::mending::{Mending, Refetched};
 pub use self::removal::{Expiry, Now};
 use super::reader::Reader;
 use super::records::{Header, Progress};
@@ -116,7 +118,7 @@ impl Keeper {
     /// over a mount point that this run began in, needs a run of its own.
     pub fn is_at_home(&self) -> Result<bool, BackupError> {
         if !self.place.has_moved()? {
-            return Ok(true);
+            return self.expect_no_other_backup().map(|()| true);
         }
         if Header::read_from(&self.place)?.is_none() {
             return Ok(false);
@@ -126,6 +128,23 @@ impl Keeper {
         }
         tracing::info!("{} is back", self.place);
         Ok(self.place.settle_again().map(|()| true)?)
+    }
+
+    /// Another disk that is mounted in place of this one often gets its device number and inode, so only the files of the runs tell them apart.
+    /// A folder with no such file has been tidied or emptied, which the checks mend.
+    fn expect_no_other_backup(&self) -> Result<(), BackupError> {
+        let is_foreign = self.place.is_folder()
+            && match self.place.read(&run_file(self.run)) {
+                Ok(Some(token)) => token != self.token,
+                Ok(None) => !runs(&self.place)?.is_empty(),
+                Err(error) if error.unreadable_file().is_some() => false,
+                Err(error) => return Err(error.into()),
+            };
+        if is_foreign {
+            self.expect_no_successor()?;
+            return Err(BackupError::Exchanged(self.place.to_string()));
+        }
+        Ok(())
     }
 
     pub fn new_id(&self, shard: ShardId) -> Id {
@@ -146,6 +165,7 @@ impl Keeper {
 
     /// Writes a file and reads it back.
     pub fn write(&self, name: &str, bytes: &Bytes) -> Result<(), BackupError> {
+        self.expect_no_other_backup()?;
         self.place.write(name, bytes)?;
         match read_sound(&self.place, name, bytes.len() as u64, |found| found == bytes) {
             Ok(None) | Err(BackupError::BadFile(..)) => Err(BackupError::NotKept(name.into())),
@@ -193,6 +213,7 @@ impl Keeper {
         let claimed = self.progress.lock().unwrap().map_or(Slot(0), |it| it.slot);
         if slot > claimed {
             let progress = Progress { slot, time, last_gap, archived: *self.archived.lock().unwrap() };
+            self.expect_no_other_backup()?;
             progress.write_to(&self.place)?;
             *self.progress.lock().unwrap() = Some(progress);
             if claimed < first {
