@@ -34,6 +34,17 @@ blocked = new.whole().run("archive", "--after-restore", "--until-now").returncod
 (archive / "_lookup").unlink()
 (archive / "away").rename(archive / "_lookup")
 new.run("archive", "--after-restore", "--until-now", check=True)
-found = json.loads(new.cli("lookup", "--account", 1, "--json", check=True).stdout)
-has_it, since = key(paid) in [it["id"] for it in found["changes"]], found["archive"]["gapless_since"]
-verdict(blocked and has_it and since is None, f"step 6 first gave {blocked}; the archive has the payment: {has_it}, and is gapless since {since}")
+
+
+def look():
+    found = json.loads(new.cli("lookup", "--account", 1, "--json", check=True).stdout)
+    return key(paid) in [it["id"] for it in found["changes"]], found["archive"]["gapless_since"]
+
+
+seen = [look()]
+new.run("archive", "--after-restore", "--until-now", "--backup", saved)
+seen.append(look())
+verdict(
+    blocked and seen == [(True, None)] * 2,
+    f"step 6 first gave {blocked}; whether the archive has the payment, and since when it is gapless, before and after `--backup`: {seen}",
+)

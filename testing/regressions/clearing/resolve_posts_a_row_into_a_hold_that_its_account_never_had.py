@@ -9,13 +9,16 @@ Came: it exits with 0 and debits account 2. The corrected row debits account 1 t
 from _money import REFERENCE, Money
 from small_ledger import verdict
 
-c = Money().books()
-c.open_in_euros(1)
-c.open_in_euros(2)
-hold = c.hold(1, 700)
-file = f"account,amount,currency,type,hold,step,reference\n{{}},700,978,purchase,{hold},P01,{REFERENCE}\n"
-c.clear(file.format(2))
-code = c.run("resolve", c.only_exception("no_such_hold"), "--purchase", hold, "--step", "P01").returncode
-c.clear(file.format(1))
-paid = [c.paid(1), c.paid(2)]
-verdict((code, paid) == (1, [700, 0]), f"`resolve` exited with {code}, and for one presentment of 700 the two accounts have paid {paid}")
+c, seen = Money().books(), []
+for owner, stranger, currency in (1, 2, "978"), (3, 4, ""):
+    c.open_in_euros(owner)
+    c.open_in_euros(stranger)
+    hold = c.hold(owner, 700)
+    file = f"account,amount,currency,type,hold,step,reference\n{{}},700,{currency},purchase,{hold},P01,{REFERENCE}\n"
+    c.clear(file.format(stranger))
+    listed = c.only_exception("no_such_hold")
+    code = c.run("resolve", listed, "--purchase", hold, "--step", "P01").returncode
+    c.clear(file.format(owner))
+    seen.append((code, c.paid(owner), c.paid(stranger)))
+    c.run("resolve", listed, "--dismiss")
+verdict(seen == [(1, 700, 0)] * 2, f"with and without a currency, the exit code of `resolve` and the two accounts' payments are {seen}")

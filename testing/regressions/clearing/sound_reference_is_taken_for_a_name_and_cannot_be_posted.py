@@ -17,6 +17,11 @@ shipments = [(300, "P01", 71), (600, "P02", MARKED), (100, "P03", 73)]
 results = [c.clear(f"{HEAD}1,{amount},978,partial,{purchase},{step},{reference}\n")[1] for amount, step, reference in shipments]
 if results != [["matched"]] * 3:
     verdict(False, f"the shipments were {results}")
+c.open_in_euros(2)
+ended = c.authorize(2, 1000)
+c.clear(f"{HEAD}2,300,978,partial,{ended},P01,71\n")
+if (final := c.clear(f"{HEAD}2,700,978,purchase,{ended},P02,{MARKED}\n"))[0] or c.paid(2) != 1000:
+    verdict(False, f"as the final row it gave {final}")
 for amount, reference in (20, 74), (30, MARKED):
     c.clear(f"{HEAD}1,{amount},978,partial,{other},P02,{reference}\n")
 code = c.run("resolve", c.only_exception("id_conflict"), "--purchase", other, "--step", "P03").returncode
