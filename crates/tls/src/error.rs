@@ -62,7 +62,7 @@ pub enum TrustError {
     #[error("nobody is called `{0}`; `clockwork certificate list` shows the names")]
     NoSuchName(String),
     /// Somebody still depends on the authority that is to be retired.
-    #[error("{0} has no certificate of the newest authority; renew or revoke it first")]
+    #[error("{0} may still use a certificate of an earlier authority; renew or revoke it first")]
     NotRenewed(Identity),
     /// A key or a signature could not be made.
     #[error("cannot sign: {0}")]

@@ -108,9 +108,9 @@ impl Lists {
     }
 }
 
-fn check_signatures(file: &PemFile, authorities: &PemFile) -> Result<(), TrustError> {
+pub(crate) fn check_signatures(file: &PemFile, authorities: &PemFile) -> Result<(), TrustError> {
     let authorities = authorities.all::<CertificateDer>()?;
-    for der in file.all::<CertificateRevocationListDer>()? {
+    for der in file.nothing_but::<CertificateRevocationListDer>("revocation list")? {
         let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
         if authorities.iter().any(|authority| signatures::is_altered(&list, authority)) {
             return Err(file.unusable("one of its lists has changed since it was signed"));

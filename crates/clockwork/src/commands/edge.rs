@@ -151,6 +151,9 @@ impl Args {
              with --identity"
         );
         let credentials = cluster.credentials_for(Role::Gateway);
+        if self.cluster.has_identity() {
+            return Ok(credentials?);
+        }
         credentials.context(
             "cannot use the edge's certificate, which is the gateway's unless --identity names another",
         )

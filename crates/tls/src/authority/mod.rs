@@ -21,7 +21,7 @@ use self::signer::{CERTIFICATE, REVOCATION_LIST, Signer};
 pub(crate) use self::succession::Succession;
 use crate::files::{PemFile, Readers, replace, section};
 use crate::identity::DOMAIN;
-use crate::revocations::{FIRST_LINE, LAST_LINE, NEVER_EMPTY};
+use crate::revocations::{FIRST_LINE, LAST_LINE, NEVER_EMPTY, check_signatures};
 use crate::{Certificate, Folder, Identity, Role, Serial, TrustError, signatures};
 
 const DAY: Duration = Duration::from_secs(24 * 60 * 60);
@@ -56,6 +56,7 @@ pub struct Authority {
     folder: Folder,
     cluster: ClusterId,
     signers: Vec<Signer>,
+    /// In the order in which they were made or inherited.
     issued: Vec<(Certificate, CertificateDer<'static>)>,
     revoked: BTreeSet<Serial>,
     /// The lists of other authorities, as PEM.
@@ -148,8 +149,12 @@ impl Authority {
 
     /// Every certificate of the keys that have not been retired, oldest first.
     pub fn issued(&self) -> Vec<Issued> {
+        // Only the newest key signs, and inherited keys count as older than the cluster's own. So a certificate's key says more of
+        // its age than its place in the file, or a date from some host's clock.
+        let mut by_age = Vec::from_iter(self.issued.iter().map(|(it, _)| it));
+        by_age.sort_by_key(|it| self.signers.iter().position(|signer| signer.name == it.signer));
         let mut later = BTreeSet::new();
-        let newest_first = self.issued.iter().rev().map(|(certificate, _)| {
+        let newest_first = by_age.into_iter().rev().map(|certificate| {
             let (name, is_revoked) =
                 (certificate.identity.name(), self.revoked.contains(&certificate.serial));
             let is_superseded = later.contains(name);
@@ -192,12 +197,14 @@ impl Authority {
         self.write_lists()
     }
 
-    /// Stops trusting every key but the newest, unless somebody's current certificate depends on one.
+    /// Stops trusting every key but the newest, unless somebody may still depend on one. An inherited holder does until it is renewed
+    /// or revoked, even if this cluster had made a certificate in its name before.
     pub fn retire_old_signers(&mut self) -> Result<(), TrustError> {
         let newest = self.newest_signer().name.clone();
-        let is_left_behind = |issued: &Issued| issued.is_current() && issued.certificate.signer != newest;
-        if let Some(issued) = self.issued().into_iter().find(is_left_behind) {
-            return Err(TrustError::NotRenewed(issued.certificate.identity));
+        let valid = self.issued.iter().map(|(it, _)| it).filter(|it| !self.revoked.contains(&it.serial));
+        let mut seen = BTreeSet::new();
+        if let Some(left) = valid.rev().find(|it| seen.insert(it.identity.name()) && it.signer != newest) {
+            return Err(TrustError::NotRenewed(left.identity.clone()));
         }
         let retired: Vec<_> = self.signers.drain(..self.signers.len() - 1).collect();
         let mut trusted = PemFile::read(&self.folder.authorities())?.all()?;
@@ -244,36 +251,40 @@ impl Authority {
             }
             self.issued.push((certificate, der));
         }
-        self.sort_issued();
         Ok(())
     }
 
-    /// Only the newest key signs, and inherited keys count as older than the cluster's own. So a certificate's key says more of its age
-    /// than its place in the file, or a date from some host's clock.
-    fn sort_issued(&mut self) {
-        self.issued.sort_by_key(|(it, _)| self.signers.iter().position(|signer| signer.name == it.signer));
-    }
-
+    /// A damaged list may have lost somebody, so it is signed anew only if the other copy is whole.
     fn read_lists(&mut self) -> Result<(), TrustError> {
         let (shared, own) = (PemFile::read(&self.folder.revoked())?, self.own_file(REVOKED));
-        if own.exists() {
-            self.read_list(&PemFile::read(&own)?)?;
+        let own = own.exists().then(|| PemFile::read(&own)).transpose()?;
+        let authorities = PemFile::read(&self.folder.authorities())?;
+        let (mut has_whole_copy, mut damage) = (false, Ok(()));
+        for file in own.into_iter().chain((!shared.is_blank()).then_some(shared)) {
+            let has_own_list = self.read_list(&file)?;
+            match check_signatures(&file, &authorities) {
+                Ok(()) => has_whole_copy |= has_own_list,
+                Err(error) => damage = Err(error),
+            }
         }
-        if shared.is_blank() { Ok(()) } else { self.read_list(&shared) }
+        if has_whole_copy { Ok(()) } else { damage }
     }
 
-    fn read_list(&mut self, file: &PemFile) -> Result<(), TrustError> {
+    /// Returns whether the file has a list of this authority.
+    fn read_list(&mut self, file: &PemFile) -> Result<bool, TrustError> {
         self.other_lists.clear();
+        let mut has_own_list = false;
         for der in file.all::<CertificateRevocationListDer>()? {
             let (_, list) = x509_parser::parse_x509_crl(&der).map_err(|error| file.unusable(error))?;
             if self.signers.iter().any(|signer| signatures::is_from(&list, &signer.certificate)) {
+                has_own_list = true;
                 self.revoked
                     .extend(list.iter_revoked_certificates().map(|it| Serial(it.raw_serial().into())));
             } else {
                 self.other_lists += &section(REVOCATION_LIST, &der);
             }
         }
-        Ok(())
+        Ok(has_own_list)
     }
 
     /// The hosts of a cluster from an earlier release rightly have an empty list, until something is revoked.

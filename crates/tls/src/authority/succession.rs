@@ -106,7 +106,6 @@ impl Authority {
         own.signers.retain(|it| signers.iter().all(|old| old.name != it.name));
         let old_names = Vec::from_iter(signers.iter().map(|it| it.name.clone()));
         own.signers.splice(..0, signers);
-        own.sort_issued();
         own.revoked.extend(revoked);
         if !own.other_lists.contains(&other_lists) {
             own.other_lists += &other_lists;

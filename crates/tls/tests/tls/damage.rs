@@ -65,3 +65,16 @@ fn the_authority_replaces_a_list_in_which_its_name_has_changed() {
     fixture.authority().revoke(is_gateways).unwrap();
     assert!(crate::objection(&gateway, &fixture.credentials("r0s0")).contains("revoked"));
 }
+
+#[test]
+fn an_authority_with_one_copy_of_its_list_opens_only_if_that_has_lost_nobody() {
+    let fixture = Fixture::default();
+    let folder = fixture.folder();
+    fixture.authority().revoke(is_gateways).unwrap();
+    fs::remove_file(folder.authority().join("revoked.pem")).unwrap();
+    let has_revoked = |it: Authority| it.issued().iter().any(|it| it.is_revoked && is_gateways(it));
+    with_each_flip(&folder.revoked(), 0, |place| {
+        assert!(Authority::open(&folder, CLUSTER).ok().is_none_or(has_revoked), "{place}");
+    });
+    assert!(has_revoked(fixture.authority()));
+}

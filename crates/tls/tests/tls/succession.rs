@@ -1,9 +1,10 @@
 //! What a restored cluster's authority makes of the certificates that it inherits.
 
 use std::fs;
+use std::time::SystemTime;
 
 use clockwork_tls::fixture::{GRID, pair};
-use clockwork_tls::{Authority, Credentials, Folder, TrustError};
+use clockwork_tls::{Authority, Credentials, DEFAULT_LIFETIME, Folder, TrustError};
 use tempfile::TempDir;
 use types::ClusterId;
 
@@ -71,4 +72,18 @@ fn a_third_cluster_inherits_from_the_second_and_so_has_its_revocations() {
     third.succeed(&first).unwrap();
     assert!(third.lets_in("issuer", &second) && !third.lets_in("gateway", &first));
     assert_eq!(third.authority().revoke(|it| it.is_superseded).unwrap(), 2);
+}
+
+#[test]
+fn an_inherited_key_is_retired_only_once_its_holders_are_renewed_or_revoked() {
+    let [heir, old] = [2, 1].map(Cluster::new);
+    heir.succeed(&old).unwrap();
+    let is_refused = || matches!(heir.authority().retire_old_signers(), Err(TrustError::NotRenewed(_)));
+    assert!(is_refused());
+    let gateway = heir.authority().holder("gateway").unwrap();
+    heir.authority().issue(&[gateway], SystemTime::now() + DEFAULT_LIFETIME).unwrap();
+    assert!(is_refused() && heir.lets_in("issuer", &old));
+    heir.authority().revoke(|it| it.is_superseded && it.certificate.identity.name() == "issuer").unwrap();
+    heir.authority().retire_old_signers().unwrap();
+    assert!(heir.lets_in("gateway", &heir) && heir.lets_in("issuer", &heir));
 }
