@@ -155,6 +155,10 @@ pub enum Flaw {
         "a spreadsheet has saved the {0} with a decimal point; use the original file, or open its columns as text"
     )]
     Decimal(&'static str),
+    #[error(
+        "the {0} begins with ' or =, which marks a number as text for a spreadsheet; export the file without such marks"
+    )]
+    TextMark(&'static str),
 }
 
 /// A cursor over the rows of a file.
@@ -321,6 +325,8 @@ impl<R: Read> Rows<R> {
         let text = str::from_utf8(self.records.field(column)).or(Err(flaw))?;
         if text.strip_suffix(".0").is_some_and(is_digits) {
             return Err(Flaw::Decimal(column));
+        } else if text.starts_with(['\'', '=']) && is_digits(text.trim_matches(['\'', '=', '"'])) {
+            return Err(Flaw::TextMark(column));
         }
         let is_printable = text.bytes().all(|byte| (b' '..=b'~').contains(&byte));
         if is_printable && text.len() <= most { Ok(text) } else { Err(flaw) }
@@ -395,6 +401,8 @@ mod tests {
             (FULL, "1,2,978,ID,P01,\"7,4E+22\"", Flaw::Rounded("reference")),
             (FULL, "1,2,978,ID,P01,74konto;betrag", Flaw::Reference),
             (FULL, "1,2,978,ID,P01,74.0", Flaw::Decimal("reference")),
+            (FULL, "1,2,978,ID,P01,'74", Flaw::TextMark("reference")),
+            (FULL, "1,2,978,ID,P01,=\"74\"", Flaw::TextMark("reference")),
             (QUOTE, "1,2,0230120000,7,", Flaw::Quote),
             (QUOTE, "1,2,0228120000,,", Flaw::Quote),
             (QUOTE, "1,2,0228120000,7,12345", Flaw::Terminal),

@@ -36,10 +36,11 @@ pub fn complete_binding(sender: &mut Sender, archive: &Archive) -> anyhow::Resul
     Ok(())
 }
 
-/// The same without an archive, which will do only if the ledger has no such choice, or has been given them before.
+/// The same without an archive, which will do only if the ledger has no such choice. That a shard is bound proves nothing, since
+/// release 0.5 ended the binding without an archive.
 pub fn complete_binding_without_archive(sender: &mut Sender) -> anyhow::Result<()> {
     ensure!(
-        end_binding_if_all_are(0, sender)? || tell_shards(sender, ResolvingMode::AskIfBound, 0)?.is_bound,
+        end_binding_if_all_are(0, sender)?,
         "the ledger has resolutions of an earlier release, whose events only the archive has; give --archive"
     );
     Ok(())
