@@ -21,4 +21,5 @@ def clear(cards, *options):
 
 
 found = [clear(CARDS), clear(CARDS[:1]), clear(CARDS, "--numbers-are-not-rounded")], c.exceptions()
-verdict(found == ([(1, [])] * 3, []), f"the exit codes with the rows' results, and the exceptions: {found}")
+in_feed = {str(it["account"]) for it in c.feed()} & {str(it // 10 * 10) for it in CARDS}
+verdict(found == ([(1, [])] * 3, []) and not in_feed, f"the exit codes with the rows' results, and the exceptions: {found}; in the feed: {in_feed}")

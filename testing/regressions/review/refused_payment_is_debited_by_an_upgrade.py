@@ -1,7 +1,7 @@
 """A payment that the previous release has refused is debited when its log is replayed by this release, and nothing notices (CORE-9, CORE-1, UP-2).
 
 A cluster of 0.5 with a router of its own, which alone runs this release, as when the nodes have gone back first.
-  1. A gateway sends an authorization of 100 whose merchant's name is there but empty, and an issuer a transfer of 50.
+  1. A gateway sends an authorization of 100 whose merchant's name is there but empty, and an issuer a transfer of 50 and what only the new rules take.
   2. Each node in turn is given this release, with SIGTERM. No request for that account is sent meanwhile.
 
 Expected: the balance agrees with the answer.
@@ -18,6 +18,7 @@ import time
 
 from _common import *
 from lib import OUT, Cluster, Wire, give_up, new_id
+from new_rules import try_new_rules
 from stored import previous_program
 
 OLD = previous_program()
@@ -41,6 +42,7 @@ annotations = struct.pack("<BH", 1, 1000) if CONTROL else struct.pack("<BHB", 1,
 outcome = Wire(c, "router0").one(65, new_id(), 1, 100, annotations)[0]
 c.cli("open", "--account", 2, "--balance", 0, "--currency", 978, check=True)
 transferred = 50 * (Wire(c, "router0", "issuer", timeout=10).one(33, new_id(), 1, 50, struct.pack("<Q", 2))[0] in (1, 128))
+try_new_rules(c, "router0")
 codes = [upgrade(name) for name in c.nodes]
 errors = sum("ERROR" in c.log(name) for name in c.nodes)
 read, _, balance, _ = Wire(c, "router0").one(3, 0, 1)

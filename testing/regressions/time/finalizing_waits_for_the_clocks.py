@@ -9,7 +9,7 @@ import os
 import sys
 import time
 
-from lib import give_up, new_id, until
+from lib import give_up, new_id
 from stored import previous_program
 from voters import DAY, WithVoters, verdict
 
@@ -47,9 +47,11 @@ is_refused = "is not that of its wall clocks" in c.cli("upgrade", "--finalize").
 c.set_clock(0)
 time.sleep(2)
 wait_until_whole()
-finalized = bool(until(lambda: c.cli("upgrade", "--finalize").returncode == 0, 30))
+# An idle shard logs its clocks only now and then, and every entry has them.
+c.pay("r0s0", 7, 1000, new_id(), seconds=30)
+finalized = c.cli("upgrade", "--finalize").returncode
 after = pay_during_a_leap()
 verdict(
-    before != "insufficient_funds" or not is_refused or not finalized or after != "insufficient_funds",
-    f"during the first leap a payment got {before}, and finalizing was refused: {is_refused}; it then succeeded: {finalized}, and a payment got {after}",
+    before != "insufficient_funds" or not is_refused or finalized != 0 or after != "insufficient_funds",
+    f"during the first leap a payment got {before}, and finalizing was refused: {is_refused}; it then exited {finalized}, and a payment got {after}",
 )

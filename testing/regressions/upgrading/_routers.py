@@ -1,11 +1,11 @@
 """What the scripts about a router that misses a finalizing share."""
 
 import os
-import struct
 import sys
 
-from lib import give_up, new_id
+from lib import give_up
 from machines import World
+from new_rules import lifting_of_the_floor
 from stored import previous_program
 
 
@@ -29,7 +29,6 @@ def finalize(w):
 
 
 def applied_under_new_rules(w):
-    """A request that router0 has had applied, and that only rules 11 take: it tells the shard to lift the floor of its fence."""
-    mode, dismissal, event = bytes([8, 0]), bytes(26), struct.pack("<qBBqQ", 5, 101, 1, 0, 0)
-    request = 59, new_id(), 7, 0, mode + dismissal + bytes(16) + event + bytes(18)
+    """A request that router0 has had applied, and that only the new rules take."""
+    request = lifting_of_the_floor(7)
     return request if (w.ask(*request, via=["router0"]) or [None])[0] == "ok" else give_up("the request was not applied")
