@@ -14,6 +14,6 @@ We first let it wait 300 ms after any such pause. Two older scenarios refused th
 We then looked for the same mistake where a hypervisor suspends both machines, and the simulator showed it at once. Only the wall clocks show such a pause, so it looks like a leap, which must stop nothing.
 After a leap of over 5 s a replica therefore waits for the voters' next reply, for 50 ms at most. It waits up to 100 ms, for the standbys, only if most of those voters have been steady through that time.
 
-**Tests.** The scenarios `rule-5-suspended-replicas-hear-the-date-first` and `rule-5-woken-replicas-hear-the-date-first`. The second replaces the script `woken_replicas_capture_an_expired_hold.py`.
+**Tests.** The scenarios `rule-5-suspended-replicas-hear-the-date-first` and `rule-5-woken-replicas-hear-the-date-first`. The second replaces the script `woken_replicas_capture_an_expired_hold.py`. `time/suspended_replicas_capture_an_expired_hold.py` shows the suspension on real processes.
 
 **Cost.** A pause for which nobody can vouch is up to a tenth longer, and 300 ms at most. A leap of a replica's own clock costs one call to the voters.
