@@ -34,7 +34,7 @@ NEW_KEY = "-newkey ec -pkeyopt ec_paramgen_curve:P-256 -nodes"
 AUTHORITY = '-subj "/CN=Our authority" -days 3650 -addext "keyUsage = critical, keyCertSign, cRLSign"'
 sh(f"""umask 077; rm -r certificates; mkdir -p certificates/holders; : > certificates/revoked.pem
 openssl req -x509 {NEW_KEY} -keyout ca.key -out certificates/authorities.pem {AUTHORITY}
-for holder in r0s0.node r1s0.node spare0.spare arbiter.arbiter operator.operator issuer.issuer gateway.gateway; do
+for holder in r0s0.node r1s0.node spare0.spare arbiter.arbiter operator.operator issuer.issuer gateway.gateway settlement.settlement; do
     openssl req -x509 {NEW_KEY} -keyout holder.key -out holder.crt -subj "/CN=${{holder%.*}}" -days 365 -CA certificates/authorities.pem -CAkey ca.key \
         -addext "subjectAltName = DNS:$holder.{c.id:016x}.clockwork.internal" \
         -addext "basicConstraints = critical, CA:FALSE" -addext "extendedKeyUsage = clientAuth, serverAuth"
