@@ -7,7 +7,6 @@ for the wrong region, and names the right one. The script then tries step 4 of a
 import re
 
 from _following import buckets, local_bucket
-from lib import until
 from small_ledger import CALM, CONTROL, Ledger, need, verdict, words
 
 REGIONS = {"bank": "eu-west-1", "vault": "eu-west-1" if CONTROL else "eu-central-1"}
@@ -54,5 +53,13 @@ need("no node was restored", lambda: run(new, "vault", "restore", "--from", PLAC
 for voter in new.voters:
     new.start(voter)
 step = ["restore", "--from", PLACE, "--at-slot", slot, "--configuration"]
-has_ended = until(lambda: run(new, "vault", *step).returncode == 0, 30)
-verdict(has_ended, "step 4 of the restore " + ("ended with 0" if has_ended else "fails: " + words(run(new, "vault", *step))[-300:]))
+
+
+def try_step():
+    """Only a failure that names no bucket is tried again, as the voters may still be starting."""
+    tried = run(new, "vault", *step)
+    return tried if tried.returncode == 0 or "s3://" in words(tried) else None
+
+
+tried = need("the voters did not answer", try_step)
+verdict(tried.returncode == 0, f"step 4 of the restore ended with {tried.returncode}: {words(tried)[-300:]}")

@@ -7,7 +7,7 @@ Came: `--verify` found no backup, while `status` went on showing new moments.
 
 from pathlib import Path
 
-from _following import await_slot, follow, verified
+from _following import await_slot, claimed, follow, verified
 from lib import until
 from small_ledger import CALM, CONTROL, Ledger, verdict
 
@@ -22,4 +22,6 @@ for it in old:
 slot = c.pay(1, 1)[1][0]
 is_restorable = bool(until(lambda: verified(c, saved, "--at-slot", slot), 40))
 is_told = CONTROL or bool(until(lambda: "the backup has a gap" in c.cli("status").stdout, 15))
-verdict(is_restorable and is_told, f"a later payment can be restored: {is_restorable}; status tells of the loss: {is_told}")
+is_true = not (reported := claimed(c)) or bool(verified(c, saved, "--at-slot", reported))
+saw = f"a later payment can be restored: {is_restorable}; status tells of the loss: {is_told}; its moment can be restored: {is_true}"
+verdict(is_restorable and is_told and is_true, saw)

@@ -17,8 +17,8 @@ saved = c.dir + "/saved"
 follow(c, saved)
 await_slot(c, saved, c.ask(*opening(1, 1000))[1][0])
 c.run(*(["drain", "r2s0"] if CONTROL else ["replica", "remove"]), check=True)
-time.sleep(4)  # The follower reads the file again two seconds after a call has failed.
+time.sleep(6)  # The follower reads the file again two seconds after a call has failed.
 slot = c.ask(1, new_id(), 1, 1)[1][0]
-has_it = bool(until(lambda: verified(c, saved, "--at-slot", slot), 30))
+has_it = bool(until(lambda: verified(c, saved, "--at-slot", slot), 10))
 code, why = c.procs["follower"].poll(), [it for it in c.log("follower").splitlines() if "panicked" in it]
 verdict(code is None and has_it and not why, f"the follower's exit code is {code}, and the backup has the next payment: {has_it} {' '.join(why)}")

@@ -8,6 +8,8 @@ Came: the follower goes on from beyond the hole, where it has no base, and waits
 --control: the upload that fails is the volume's second.
 """
 
+import time
+
 from _following import await_slot, buckets, follow, local_bucket, verified
 from _operating import CONTROL, Ledger, need, opening, until, verdict
 from lib import new_id
@@ -35,6 +37,8 @@ need("no later segment came", lambda: any(it in bucket.objects for it in seen[2:
 c.kill("follower")
 bucket.before = lambda *call: None
 follow(c, PLACE, env=env)
-slot = c.ask(1, new_id(), 1, 1)[1][0]
-found = until(lambda: verified(c, PLACE, "--at-slot", slot, env=env), 30)
-verdict(found and len(found["kept"]) == 1, f"after the restart, the backup of the next payment keeps {found and found['kept']}")
+for _ in range(60):
+    slot = c.ask(1, new_id(), 1, 1)[1][0]
+    time.sleep(0.2)
+found = until(lambda: verified(c, PLACE, "--at-slot", slot, env=env), 10)
+verdict(found and len(found["kept"]) == 1, f"after the restart, the backup of the 60th payment keeps {found and found['kept']}")

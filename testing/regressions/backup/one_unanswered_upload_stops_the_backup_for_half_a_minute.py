@@ -7,7 +7,8 @@ Expected: the segment is sent again within 3 s, and the next payment reaches the
 import threading
 import time
 
-from _following import await_slot, buckets, follow, local_bucket
+from _following import await_slot, buckets, follow, local_bucket, verified
+from lib import until
 from small_ledger import CALM, CONTROL, Ledger, need, verdict
 
 PLACE = "s3://vault/ledger"
@@ -31,5 +32,6 @@ await_slot(c, PLACE, c.open(1, 1000)[1][0], env=env)
 bucket.before = hang_once
 [times] = need("the follower wrote no segment", lambda: list(tries.values()))
 need("the segment was not sent again", lambda: len(times) > 1, 60)
-await_slot(c, PLACE, c.pay(1, 1)[1][0], env=env)
-verdict(times[1] - times[0] < 3, f"the segment was sent again after {times[1] - times[0]:.1f} s")
+slot = c.pay(1, 1)[1][0]
+has_it = bool(until(lambda: verified(c, PLACE, "--at-slot", slot, env=env), 10))
+verdict(times[1] - times[0] < 3 and has_it, f"the segment was sent again after {times[1] - times[0]:.1f} s; the next payment was saved in 10 s: {has_it}")
