@@ -243,6 +243,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [check-of-the-mark-and-standbys](runs/check-of-the-mark-and-standbys.md) | An independent test of the voters' mark, of many spares and of a starved replica |
 | [check-before-release-0.5](runs/check-before-release-0.5.md) | The last independent check before release 0.5 |
 | [campaigns-before-release-0.5](runs/campaigns-before-release-0.5.md) | Fresh seeds, the models and the skipped scripts before release 0.5 |
+| [review-of-the-scenarios-after-version-16](runs/review-of-the-scenarios-after-version-16.md) | Which planted bugs have a scenario again since version 16 was retired |
 
 ## Old words and paths
 
