@@ -11,6 +11,6 @@ Severity: false report. Status: fixed. Date: 2027-01-10.
 **Fix.** In a folder, the follower reads its run's file in each round of upkeep, and before each file that it adds. It ends if the folder has another run's in its place, and its unit restarts it.
 Remembering that the disk had been away would miss an exchange between two looks.
 
-**Test.** `backup/follower_mixes_two_backups_on_disks_that_share_a_device_number.py`.
+**Tests.** `backup/follower_mixes_two_backups_on_disks_that_share_a_device_number.py`, and `a_run_writes_nothing_into_another_backup_that_has_its_folders_device_and_inode`.
 
 **Cost.** One read of a cached file for each write to a folder, which was not timed. A wrong bit in the run's file restarts the follower.

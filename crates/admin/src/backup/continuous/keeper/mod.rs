@@ -240,3 +240,30 @@ fn unless_damaged<T>(read: Result<T, BackupError>) -> Result<Result<T, BackupErr
         read => Ok(read),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::fs;
+
+    use volumes::tail::marker;
+
+    use super::*;
+
+    #[test]
+    fn a_run_writes_nothing_into_another_backup_that_has_its_folders_device_and_inode() {
+        let header = Header { cluster: types::ClusterId(7), hash_key: types::HashKey::NONE, first_shards: 1 };
+        for other_run in [1, 2] {
+            let folder = tempfile::tempdir().unwrap();
+            let place = Place::at(folder.path().to_str().unwrap()).unwrap();
+            place.begin_writing().unwrap();
+            let begin = || Keeper::begin(place.clone(), header, Duration::from_millis(1)).unwrap();
+            let (_, keeper) = (begin(), begin());
+            fs::remove_file(folder.path().join(run_file(keeper.run))).unwrap();
+            assert!(keeper.is_at_home().unwrap(), "an operator may remove the runs");
+
+            fs::write(folder.path().join(run_file(other_run)), "another token").unwrap();
+            assert!(matches!(keeper.is_at_home(), Err(BackupError::Exchanged(_))));
+            assert!(keeper.write("file", &marker()).is_err() && !folder.path().join("file").exists());
+        }
+    }
+}
