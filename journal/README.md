@@ -212,6 +212,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [slots-and-the-calendar](decisions/slots-and-the-calendar.md) | How can a shard be safe against wrong wall clocks without stopping for them? |
 | [slot-mark](decisions/slot-mark.md) | How does a cold start know how far the other shards' slots have come? |
 | [eras](decisions/eras.md) | What one rule keeps the order across shards through any pause? |
+| [replacing-before-the-witness-fills](decisions/replacing-before-the-witness-fills.md) | When is a replica replaced, if its witness would fill first? |
 | [one-process-for-a-machine](decisions/one-process-for-a-machine.md) | Should a machine's shards run in one process? |
 | [transfers](decisions/transfers.md) | How does money move between two shards that never wait for each other? |
 | [transfer-speed](decisions/transfer-speed.md) | What limits transfers between two shards? |

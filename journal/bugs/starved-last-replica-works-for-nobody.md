@@ -35,6 +35,18 @@ The last figure was 17,000 while the routers' own refusals counted as answers, a
 **Tests.** The scenarios `starved-last-replica-keeps-its-queue-short` and `starved-last-replica-applies-what-was-given-up`. With their four seeds, each fails with its fix taken out. With a sixth seed, neither needed its fix, as seeds draw different mixes of requests.
 `clients/retries_through_many_routers_never_settle.py` now had 285,027 answers in time and none unknown, in one run on real processes. Neither fix has been tried on many machines.
 
+**The window has since been halved,** to 50 slots. The scenario `starved-last-replica-applies-what-was-given-up` failed for one seed after the changes to the clocks, with 1,732 decisions in its second second where it demands 2,000.
+That margin was thin before: release 0.5 gives 1,955 if the same script begins 7 ms later. Over 12 other shifts of that seed, these were the decisions in that second:
+
+| Build | Least | Mean |
+| --- | --- | --- |
+| Release 0.5, with 100 slots | 2,558 | 3,545 |
+| After the changes to the clocks, with 100 | 2,121 | 3,105 |
+| With 50 | 2,414 | 3,340 |
+| With 25 | 2,659 | 3,388 |
+
+The gain is small beside the scatter. We did not find why 7c818b0f lowered the mean; planting each of its seven new bugs in turn changed nothing. The scenario is unchanged.
+
 **What is left.** Answers take about a second while this lasts, and what was admitted in the first 750 ms can still end as unknown. Like the quota, the ceiling always leaves room for 8,192 requests, so a shard that decides under about 8,000 a second can still answer too late.
 
 **A site's return** refused requests for 7 s in the same series of runs, beside a starved replica. We could not reproduce that. With 20,000 a second offered, and ledgers that took 20, 45 or 55 µs for a request, the simulated shard decided its whole load in every second after the return.

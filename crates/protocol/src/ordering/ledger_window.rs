@@ -45,7 +45,8 @@ impl LedgerWindow {
         if !self.is_behind {
             self.size = self.size.saturating_mul(2);
         } else if lately > 0 {
-            self.size = before.max(lately);
+            // What it was doing when a silence began is wasted, so half a sample's work is enough.
+            self.size = before.max(lately) / 2;
         }
         (self.sampled_at, self.answered, self.is_behind) = (cx.awake, [lately, 0], true);
     }

@@ -179,7 +179,12 @@ impl CatchUp {
         }
         // But if it has nothing more to give and another has, a change of epoch may be waiting.
         let is_passed_over = self.source().is_some_and(|it| !sources.contains(it)) && !sources.is_empty();
-        if is_passed_over && (Slot(1)..=log.end().slot).contains(&self.fetched.source_durable) {
+        // A standby's sources come and go behind a full link, and a reply that it drops is sent all the same.
+        let awaits_reply = cx.is_witness() && self.pipeline.awaited().next().is_some();
+        if is_passed_over
+            && !awaits_reply
+            && (Slot(1)..=log.end().slot).contains(&self.fetched.source_durable)
+        {
             self.source.release();
             self.pipeline.clear();
         }
