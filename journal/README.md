@@ -167,6 +167,7 @@ sides of a trade-off were committed, the entry names the commit that has both an
 | [cost-of-the-fixes-since-0.3](runs/cost-of-the-fixes-since-0.3.md) | The peak before and after those fixes. |
 | [cost-of-the-fixes-since-0.5](runs/cost-of-the-fixes-since-0.5.md) | The peak before and after the fixes since release 0.5. |
 | [check-of-release-0.5](runs/check-of-release-0.5.md) | Three independent tests of release 0.5, and their leads. |
+| [check-of-the-fixes-since-0.5](runs/check-of-the-fixes-since-0.5.md) | Four independent tests of the fixes since then, and the tests that are weaker. |
 | [review-of-changed-tests](runs/review-of-changed-tests.md) | Whether the tests that changed since release 0.3 are as strict as before. |
 | [check-of-tests-memory-names-and-sites](runs/check-of-tests-memory-names-and-sites.md) | Whether a check became weaker in 0.5, and an independent test of faulty memory, host names and lost sites. |
 | [check-of-clearing](runs/check-of-clearing.md) | An independent test of clearing and its files in 0.5. |

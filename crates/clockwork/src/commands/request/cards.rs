@@ -224,20 +224,20 @@ fn read_number() -> anyhow::Result<u64> {
     text.parse().ok().context("give the card's number on standard input, in digits alone")
 }
 
-/// The card with this number.
+/// The card with this number, and what each key links it to.
 fn find_card(
     connection: &Connection,
     key: &CardKey,
     number: u64,
     asked: CardRequest,
-) -> Result<FoundCard, Outcome> {
+) -> Result<(FoundCard, Vec<FoundCard>), Outcome> {
     let client = || connection.client().ok_or(Outcome::UNAVAILABLE);
     if let CardRequest::Link(_) = asked {
         wait_for(key.register_for(number, &client()?))?;
     }
     let reader = client()?;
-    let found = wait_for(key.find(number, |card| reader.read_card(card)))?;
-    wait_for(key.fit(&client()?))?.vouch_for(found)
+    let links = wait_for(key.read_links(number, |card| reader.read_card(card)))?;
+    Ok((wait_for(key.fit(&client()?))?.vouch_for(FoundCard::among(links.clone()))?, links))
 }
 
 /// The cards that exceptions name. A card must be linked even while the archive is away.
@@ -254,7 +254,7 @@ pub(super) fn unknown_cards(cluster: &Cluster, key: &CardKey) -> UnknownCards {
 impl Named {
     fn send(&self, retry: &Retry, asked: CardRequest) -> anyhow::Result<ExitCode> {
         let connect = || self.asking.connect(asked.request(CardId(0), retry.id(), &mut [0; 8]).kind);
-        let mut numbered = None;
+        let (mut numbered, mut links) = (None, Vec::new());
         let (connection, card) = match self.card {
             Some(Card(card)) => (connect()?, Ok(FoundCard { id: card, link: None })),
             None => {
@@ -264,7 +264,10 @@ impl Named {
                     "an account that has its card's number would disclose it"
                 );
                 let connection = connect()?;
-                let card = find_card(&connection, &key, number, asked);
+                let card = find_card(&connection, &key, number, asked).map(|(card, all)| {
+                    links = all;
+                    card
+                });
                 numbered = Some((key, number));
                 (connection, card)
             }
@@ -278,6 +281,19 @@ impl Named {
             let read = connection.ask(Order::read(Kind::READ, account));
             if read.reply.outcome() != Outcome::OK {
                 return Ok(self.asking.print(read));
+            }
+        }
+        // A gateway may have stored any of the number's IDs. A link to another account is never unblocked with it.
+        let account = card.ok().and_then(|it| it.link).map(|it| it.account);
+        let goes_along = |other: &&FoundCard| match (asked, other.link) {
+            (CardRequest::Block, Some(_)) => true,
+            (CardRequest::Unblock, Some(link)) => Some(link.account) == account,
+            _ => false,
+        };
+        for other in links.iter().filter(goes_along).filter(|it| Ok(it.id) != card.map(|it| it.id)) {
+            let receipt = connection.ask(Order::about_card(other.id, retry.id(), asked));
+            if receipt.reply.outcome() != Outcome::OK {
+                return Ok(self.asking.print(receipt));
             }
         }
         let mut receipt = connection.ask(order);
